@@ -1,0 +1,55 @@
+package io.tidemark.client;
+
+import io.tidemark.plan.Statement;
+import io.tidemark.types.SqlException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * The cluster as SQL sessions see it. Safe from any thread. Futures complete on any thread, and
+ * fail with a {@link SqlException} whose code tells the client what to do.
+ */
+public interface Cluster {
+  /**
+   * Returns the newest committed epoch that this gateway has heard of, without waiting. Nothing
+   * read from it may reach a client until it is confirmed.
+   *
+   * @throws SqlException if the gateway has not heard of any
+   */
+  Snapshot newest();
+
+  /**
+   * Calls back with an epoch no older than any that was served, anywhere, before this call. That is
+   * usually {@link #newest}, so a read can run meanwhile, and run again if it was not. Concurrent
+   * calls share one round trip, and one task on each executor.
+   */
+  void confirm(Executor executor, Confirmation callback);
+
+  /** Returns a pinned epoch. */
+  CompletableFuture<Snapshot> pinned(long epoch);
+
+  /** Pins the snapshot's epoch in the commit log for at least ten minutes. */
+  CompletableFuture<Void> pin(Snapshot snapshot);
+
+  /** Gives a pin back, and returns whether there was one. */
+  CompletableFuture<Boolean> release(long epoch);
+
+  /** Completes once later queries see the change, which for a view is after it has been built. */
+  CompletableFuture<Void> execute(Statement.Ddl ddl);
+
+  /**
+   * Runs a request through {@code ShardRequests.write} exactly once, and completes with its result
+   * once its epoch is committed and later queries see it.
+   */
+  CompletableFuture<byte[]> write(byte[] request);
+
+  /** Completes once later queries see the event. Cancel the future to stop waiting. */
+  CompletableFuture<Void> waitForOffset(String source, int partition, long offset);
+
+  /** Gets the outcome of {@link #confirm}. */
+  interface Confirmation {
+    void confirmed(Snapshot snapshot);
+
+    void failed(SqlException cause);
+  }
+}

@@ -1,0 +1,17 @@
+package io.tidemark.connectors;
+
+import io.tidemark.plan.Relation;
+import java.util.BitSet;
+
+/** Opens sources by their options. */
+public interface Connectors {
+  /** Starts to watch a source's partitions. This does not block. */
+  SourceMonitor monitor(Relation.Source source);
+
+  /**
+   * Opens a reader with no partitions. This does not block.
+   *
+   * @param columns those to decode. Which events are rejected does not depend on it.
+   */
+  SourceReader reader(Relation.Source source, BitSet columns);
+}

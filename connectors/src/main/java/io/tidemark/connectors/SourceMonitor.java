@@ -1,0 +1,25 @@
+package io.tidemark.connectors;
+
+/** Keeps finding out, in the background, what partitions a source has. Safe from any thread. */
+public interface SourceMonitor extends AutoCloseable {
+  /** Returns the latest finding without blocking. */
+  Finding latest();
+
+  @Override
+  void close();
+
+  /** What is known of the source. */
+  sealed interface Finding {}
+
+  /** There is no answer yet, or the latest attempt failed. */
+  record Unreachable(String reason) implements Finding {}
+
+  /**
+   * The partitions, which are numbered from 0.
+   *
+   * @param identity differs if the log is recreated under the same name
+   * @param starts each partition's earliest offset
+   * @param ends the offset after each partition's last committed event
+   */
+  record Found(String identity, long[] starts, long[] ends) implements Finding {}
+}

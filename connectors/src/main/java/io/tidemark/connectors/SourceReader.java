@@ -1,0 +1,62 @@
+package io.tidemark.connectors;
+
+import io.tidemark.types.Batch;
+import java.util.Optional;
+
+/** Reads some partitions of one source. It belongs to one thread, and no call blocks. */
+public interface SourceReader extends AutoCloseable {
+  /** Stands for no limit on offsets or times. */
+  long UNLIMITED = Long.MAX_VALUE;
+
+  /**
+   * Starts to read a partition at an offset, or goes back to one.
+   *
+   * @param identity the log that the offset belongs to. No event of another log is ever delivered.
+   */
+  void seek(String identity, int partition, long offset);
+
+  void unassign(int partition);
+
+  /** Keeps the partition's position from passing an offset, until it is limited anew. */
+  void limit(int partition, long endOffset);
+
+  /**
+   * Delivers up to about {@code maxEvents} events, taking turns among the partitions, and returns
+   * how many. A partition stops before its first event whose record time lies after the horizon.
+   */
+  int poll(int maxEvents, long horizonMillis, Sink sink);
+
+  /**
+   * Returns the offset before which all of the partition's events, and no others, have been
+   * delivered. It moves past gaps, aborted transactions and markers.
+   */
+  long position(int partition);
+
+  /** Returns how far this reader's partitions are behind their logs, ignoring limits. */
+  Backlog backlog();
+
+  /** Returns why reading has stopped for good: going on would skip or repeat events. */
+  Optional<String> failure();
+
+  @Override
+  void close();
+
+  /**
+   * Events that are in the log but not yet delivered.
+   *
+   * @param oldestMillis over all partitions that have such events, the least record time of the
+   *     next one or, until that is fetched, of the last one delivered. It is {@link #UNLIMITED} if
+   *     there are none, and {@link #UNKNOWN} while a partition has not answered since its seek.
+   */
+  record Backlog(long events, long oldestMillis) {
+    public static final long UNKNOWN = Long.MIN_VALUE;
+  }
+
+  /** Takes what a poll delivers. */
+  interface Sink {
+    /** Takes events of any partitions, with one vector for each of the source's columns. */
+    void events(Batch events);
+
+    void rejected(int partition, long offset, String reason, byte[] payload);
+  }
+}

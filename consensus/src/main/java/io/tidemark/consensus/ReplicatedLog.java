@@ -1,0 +1,48 @@
+package io.tidemark.consensus;
+
+import io.tidemark.types.NodeId;
+import java.util.Optional;
+
+/**
+ * One coordinator's end of a log that a majority of the coordinators keeps. All calls and callbacks
+ * happen on the loop that it was opened with.
+ *
+ * <p>A voter that restarts may have an empty or an old disk, so it neither votes nor acknowledges
+ * until it is known to be up to date.
+ */
+public interface ReplicatedLog {
+  /** What the log's records change. */
+  interface StateMachine {
+    /** Applies a committed record, in log order, on every coordinator. */
+    void apply(byte[] record);
+
+    byte[] snapshot();
+
+    /** Replaces the whole state. */
+    void restore(byte[] snapshot);
+
+    /**
+     * Says that this node now leads and has applied every earlier record, or that it no longer
+     * leads. A node that is cut off may believe for a while that it still does.
+     */
+    void leadershipChanged(boolean leading);
+  }
+
+  /**
+   * Tries to append a record. It is applied at most once, in the order of these calls. It is lost
+   * only if this node does not lead or stops leading.
+   */
+  void append(byte[] record);
+
+  /** Returns the node that this one believes to lead. */
+  Optional<NodeId> leader();
+
+  /**
+   * Returns whether this node has applied every record that was committed before it started. Until
+   * then, its state must not vouch for anything.
+   */
+  boolean isCaughtUp();
+
+  /** Returns, for operators, what a node that is not caught up is waiting for. */
+  String waitingFor();
+}

@@ -1,0 +1,5 @@
+/** A replicated log on a Raft library. */
+@NullMarked
+package io.tidemark.consensus;
+
+import org.jspecify.annotations.NullMarked;

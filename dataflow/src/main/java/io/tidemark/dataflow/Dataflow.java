@@ -1,0 +1,80 @@
+package io.tidemark.dataflow;
+
+import io.tidemark.plan.ViewError;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Runs the views of one catalog on one thread. It has no threads, clock or network of its own, and
+ * it keeps nothing but scratch memory across a {@link #flush}.
+ *
+ * <p>An epoch runs in stages. Stage 0 reads sources. Each later stage runs once for each shard,
+ * after all earlier stages have been flushed everywhere, on all the parcels that they sent it.
+ */
+public interface Dataflow {
+  /** The shard that holds users' tables and every operator without a key. */
+  int SINGLETON_SHARD = 0;
+
+  /** Returns the number of the last stage, which is at least 1 and the same on every node. */
+  int lastStage();
+
+  /** Returns the columns of a source that some view reads. Others need not be decoded. */
+  BitSet columnsRead(RelationId source);
+
+  /**
+   * Runs stage 0 for events of a source. Columns that are not read may be empty vectors.
+   *
+   * @param views selects which of the views that read the source get these events
+   */
+  void ingest(RelationId source, Batch events, Predicate<RelationId> views);
+
+  /** Passes on changes that were just written to a user's table, before stage 1 of its shard. */
+  void tableChanged(RelationId table, Batch changes, Backfill backfill);
+
+  /**
+   * Runs a stage from 1 on for one shard. It is called for every shard, with or without parcels.
+   */
+  void runStage(int stage, int shard, List<byte[]> parcels, ShardWriter state, EpochContext epoch);
+
+  /** Returns roughly how many bytes {@link #flush} would hand over. */
+  long pendingBytes();
+
+  /** Hands over all output since the last flush, including what waits in combiners. */
+  Output flush();
+
+  /** Rows on their way to a later stage of one shard. */
+  record Parcel(int stage, int shard, byte[] rows) {}
+
+  /** What a flush yields. */
+  record Output(List<Parcel> parcels, List<ViewError> errors) {}
+
+  /**
+   * What operators may know of their epoch.
+   *
+   * @param timeMicros the epoch's timestamp, which never falls
+   */
+  record EpochContext(long timeMicros, Backfill backfill) {}
+
+  /** How far each view that is still building has loaded the tables and views that it reads. */
+  interface Backfill {
+    /** Returns what a view does, in this epoch, with one shard of the stored relations it reads. */
+    Phase phase(RelationId view, int shard);
+  }
+
+  /** A building view loads each shard whole, in one epoch. A finished view is always LIVE. */
+  enum Phase {
+    /** It ignores the shard's changes. */
+    WAITING,
+    /**
+     * It gets the shard's whole contents as of the end of this epoch. With the singleton shard it
+     * also gets its constant rows, and an aggregate without keys makes its one row.
+     */
+    LOADING,
+    /** It gets the shard's changes. */
+    LIVE
+  }
+}

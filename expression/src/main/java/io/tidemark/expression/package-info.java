@@ -1,0 +1,5 @@
+/** SQL functions and their vectorised evaluation. */
+@NullMarked
+package io.tidemark.expression;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** A seeded clock, disk and network for deterministic tests. */
+@NullMarked
+package io.tidemark.fakes;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,22 @@
+package io.tidemark.plan;
+
+import io.tidemark.types.SqlType;
+
+/**
+ * One aggregate over columns of the input. The planner writes avg as a sum divided by a count.
+ *
+ * @param argument the input column, or {@link #NONE} for {@code count(*)}
+ * @param filter a boolean input column, or {@link #NONE}
+ */
+public record AggregateCall(
+    Function function, int argument, boolean distinct, int filter, SqlType type) {
+  public static final int NONE = -1;
+
+  /** The aggregates that operators implement. */
+  public enum Function {
+    COUNT,
+    SUM,
+    MIN,
+    MAX
+  }
+}

@@ -1,0 +1,4 @@
+package io.tidemark.plan;
+
+/** One column of an ordering. */
+public record SortKey(int column, boolean descending, boolean nullsFirst) {}

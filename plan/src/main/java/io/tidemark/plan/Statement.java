@@ -1,0 +1,78 @@
+package io.tidemark.plan;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.types.Column;
+import io.tidemark.types.RelationId;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A bound statement: names are resolved and expressions are typed. */
+public sealed interface Statement {
+  /** A SELECT. */
+  record Query(Rel plan, List<Column> columns) implements Statement {}
+
+  /** A statement that changes the catalog. Coordinators check it again when they apply it. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface Ddl extends Statement {}
+
+  /** Adds a relation. Its id is a placeholder until a coordinator assigns one. */
+  record Create(Relation relation, boolean ifNotExists, boolean orReplace) implements Ddl {}
+
+  /** What a DROP says that it drops. */
+  enum ObjectKind {
+    SOURCE,
+    TABLE,
+    MATERIALIZED_VIEW
+  }
+
+  /** Removes relations. */
+  record Drop(ObjectKind kind, List<String> names, boolean ifExists, boolean cascade)
+      implements Ddl {}
+
+  /** ALTER SOURCE with PAUSE or RESUME. */
+  record PauseSource(String name, boolean paused) implements Ddl {}
+
+  /** A statement that changes a table's rows. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface Write extends Statement {
+    RelationId table();
+  }
+
+  /** Inserts the rows of a plan that yields all of the table's columns, cast to their types. */
+  record Insert(RelationId table, Rel rows) implements Write {}
+
+  /** Replaces each matching row with {@code newRow}, one expression for each column. */
+  record Update(RelationId table, Expr condition, List<Expr> newRow) implements Write {}
+
+  /** Removes the matching rows. */
+  record Delete(RelationId table, Expr condition) implements Write {}
+
+  /** COPY FROM STDIN. Option names are in lower case. */
+  record CopyIn(RelationId table, List<Integer> columns, Map<String, String> options)
+      implements Statement {}
+
+  /** COPY TO STDOUT. */
+  record CopyOut(Query query, Map<String, String> options) implements Statement {}
+
+  /** BEGIN or START TRANSACTION. */
+  record Begin(boolean readOnly) implements Statement {}
+
+  /** COMMIT or END. */
+  record Commit() implements Statement {}
+
+  /** ROLLBACK or ABORT. */
+  record Rollback() implements Statement {}
+
+  /** SET, or with a null value RESET. The name is in lower case, and {@code all} for RESET ALL. */
+  record SetVariable(String name, @Nullable String value, boolean local) implements Statement {}
+
+  /** SHOW. */
+  record Show(String name) implements Statement {}
+
+  /** DEALLOCATE one prepared statement, or with a null name all. */
+  record Deallocate(@Nullable String name) implements Statement {}
+
+  /** DISCARD ALL. */
+  record DiscardAll() implements Statement {}
+}

@@ -1,0 +1,57 @@
+package io.tidemark.plan;
+
+import io.tidemark.types.Column;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlType;
+import java.util.List;
+import java.util.Map;
+
+/** The relations that every catalog has. Their ids lie below {@link Catalog#FIRST_USER_ID}. */
+public final class SystemRelations {
+  private static final List<Column> REJECTION_COLUMNS =
+      List.of(
+          new Column("source", SqlType.TEXT),
+          new Column("partition_id", SqlType.INTEGER),
+          new Column("event_offset", SqlType.BIGINT),
+          new Column("reason", SqlType.TEXT),
+          new Column("payload", SqlType.TEXT));
+
+  /** The stream into which workers put the events that they cannot read. It has no connector. */
+  public static final Relation.Source REJECTIONS =
+      new Relation.Source(
+          new RelationId(1), "tidemark.rejections", REJECTION_COLUMNS, List.of(), Map.of(), false);
+
+  public static final Relation.View REJECTED_EVENTS =
+      new Relation.View(
+          new RelationId(2),
+          "tidemark.rejected_events",
+          REJECTION_COLUMNS,
+          "SELECT * FROM tidemark.rejections",
+          new Rel.Scan(REJECTIONS.id(), REJECTIONS.types()),
+          Map.of(),
+          false);
+
+  public static final Relation.Virtual SOURCE_OFFSETS =
+      new Relation.Virtual(
+          new RelationId(3),
+          "tidemark.source_offsets",
+          List.of(
+              new Column("source", SqlType.TEXT),
+              new Column("partition_id", SqlType.INTEGER),
+              new Column("next_offset", SqlType.BIGINT)));
+
+  public static final Relation.Virtual NODES =
+      new Relation.Virtual(
+          new RelationId(4),
+          "tidemark.nodes",
+          List.of(
+              new Column("name", SqlType.TEXT),
+              new Column("roles", SqlType.TEXT),
+              new Column("state", SqlType.TEXT),
+              new Column("is_leader", SqlType.BOOLEAN)));
+
+  public static final List<Relation> ALL =
+      List.of(REJECTIONS, REJECTED_EVENTS, SOURCE_OFFSETS, NODES);
+
+  private SystemRelations() {}
+}

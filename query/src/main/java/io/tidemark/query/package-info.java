@@ -1,0 +1,5 @@
+/** Runs queries and writes against shards. */
+@NullMarked
+package io.tidemark.query;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,21 @@
+package io.tidemark.runtime;
+
+/** A kind of traffic. Each has its own connections, so control messages never wait behind data. */
+public enum Channel {
+  /** Between coordinators. */
+  RAFT,
+  /** To the coordinator role. */
+  COORDINATOR,
+  /** From coordinators to the worker role. */
+  WORKER,
+  /** Replies and notices to the gateway role. */
+  GATEWAY,
+  /** Rows and deltas between workers. */
+  DATA,
+  /** Rebuilding a copy. */
+  COPY,
+  /** Reads and writes, from gateways to workers. */
+  REQUEST,
+  /** Their results. */
+  RESPONSE
+}

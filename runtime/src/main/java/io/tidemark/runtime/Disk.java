@@ -1,0 +1,50 @@
+package io.tidemark.runtime;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * A folder of files. Calls block, are safe from any thread, and throw {@link UncheckedIOException}.
+ * Bytes survive a power cut only after {@link File#sync}, and creating, renaming or deleting a file
+ * only after {@link #syncFolder}.
+ */
+public interface Disk {
+  /** Returns a subfolder, which is created durably if it is missing. */
+  Disk folder(String name);
+
+  /** Returns the names of the files, sorted. */
+  List<String> list();
+
+  /** Creates an empty file in place of any of that name. */
+  File create(String name);
+
+  File open(String name);
+
+  /** Replaces {@code to} atomically. */
+  void rename(String from, String to);
+
+  /** Deletes the file if it exists. An open file stays readable. */
+  void delete(String name);
+
+  void syncFolder();
+
+  long freeBytes();
+
+  /** An open file. */
+  interface File extends AutoCloseable {
+    long size();
+
+    /** Appends all remaining bytes. One thread at a time may append. */
+    void append(ByteBuffer bytes);
+
+    /** Fills the buffer from the position on, and throws if the file ends first. */
+    void read(long position, ByteBuffer into);
+
+    void truncate(long size);
+
+    void sync();
+
+    @Override
+    void close();
+  }
+}

@@ -1,0 +1,31 @@
+package io.tidemark.runtime;
+
+import io.tidemark.types.NodeId;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+
+/**
+ * Messages between nodes. Any message may be lost or late. None is changed or delivered twice. The
+ * protocols do not rely on order, although a healthy connection keeps it.
+ */
+public interface Network {
+  NodeId self();
+
+  /** Says where a node listens, as {@code host:port}. A node that connects introduces itself. */
+  void introduce(NodeId node, String address);
+
+  /**
+   * Sends without blocking, from any thread. The message is dropped if the node is unknown or
+   * unreachable, or if too many bytes already wait for it. Nobody may change it afterwards: one
+   * that a node sends to itself is handed over as it is.
+   *
+   * @param message of the type that the receiver {@linkplain #listen listens} for
+   */
+  void send(NodeId to, Channel channel, Object message);
+
+  /**
+   * Hands the channel's messages to the receiver, on the executor. Each channel has one receiver.
+   */
+  <M> void listen(
+      Channel channel, Class<M> type, Executor executor, BiConsumer<NodeId, M> receiver);
+}

@@ -1,0 +1,25 @@
+package io.tidemark.runtime;
+
+import java.util.random.RandomGenerator;
+
+/** All that a node's roles may use of the world. A simulation supplies its own. */
+public interface Platform {
+  Clock clock();
+
+  Network network();
+
+  /** Returns the node's data folder. */
+  Disk disk();
+
+  /** Starts a loop, which is one thread in production. */
+  Loop newLoop(String name);
+
+  /** Starts a loop for bulk work, whose thread yields the CPU to those of {@link #newLoop}. */
+  Loop newBulkLoop(String name);
+
+  /** Returns a new source of random numbers, for use by one loop. */
+  RandomGenerator newRandom();
+
+  /** Stops the node at once, as in a crash, because its state can no longer be trusted. */
+  void halt(Throwable cause);
+}

@@ -1,0 +1,5 @@
+/** The node process and the command line. */
+@NullMarked
+package io.tidemark.server;
+
+import org.jspecify.annotations.NullMarked;

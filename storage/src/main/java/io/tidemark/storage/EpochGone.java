@@ -1,0 +1,8 @@
+package io.tidemark.storage;
+
+/** The epoch being read is no longer held by this copy. */
+public final class EpochGone extends RuntimeException {
+  public EpochGone(String message) {
+    super(message);
+  }
+}

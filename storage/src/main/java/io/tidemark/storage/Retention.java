@@ -1,0 +1,17 @@
+package io.tidemark.storage;
+
+import io.tidemark.types.RelationId;
+import io.tidemark.types.Stamp;
+import java.util.function.Predicate;
+
+/**
+ * What the commit log says must stay readable.
+ *
+ * @param committed the latest committed epoch. It counts for a copy only if that copy's own chain
+ *     of deltas contains this very stamp.
+ * @param floor every epoch from this one on stays readable
+ * @param pins so do these, which are sorted
+ * @param isDropped tells the relations that no readable epoch has and whose tables can go
+ */
+public record Retention(
+    Stamp committed, long floor, long[] pins, Predicate<RelationId> isDropped) {}

@@ -1,0 +1,28 @@
+package io.tidemark.storage;
+
+import io.tidemark.types.BytesVector;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the tables of one shard. A table that was never written is empty. */
+public interface ShardReader {
+  /**
+   * Appends to {@code values} the value of each key, or NULL where there is none. Memory accesses
+   * for the keys overlap, so large batches are much cheaper for each key than small ones.
+   */
+  void get(TableId table, BytesVector keys, BytesVector values);
+
+  /**
+   * Appends up to {@code limit} rows, and returns how many. Fewer than the limit means the end. An
+   * ordered table is scanned in key order. Any other takes only {@link KeyRange#ALL} and has an
+   * order that depends on the keys alone, so a scan can go on at another copy.
+   *
+   * @param after the last key of the previous page, or null at the start
+   */
+  int scan(
+      TableId table,
+      KeyRange range,
+      byte @Nullable [] after,
+      int limit,
+      BytesVector keys,
+      BytesVector values);
+}

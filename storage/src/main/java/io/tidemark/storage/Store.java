@@ -1,0 +1,36 @@
+package io.tidemark.storage;
+
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All copies of shards on one node, with their files and compaction. Safe from any thread. After a
+ * restart each copy is back at a head no earlier than its last sync, or, if its files are damaged,
+ * at an earlier one or missing.
+ */
+public interface Store extends AutoCloseable {
+  /** Returns the shards that have a copy here. */
+  BitSet shards();
+
+  @Nullable Shard shard(int shard);
+
+  /** Creates an empty copy at {@link Stamp#ORIGIN}, in place of any other. */
+  Shard create(int shard);
+
+  void remove(int shard);
+
+  /**
+   * Makes durable all that was done to any copy before this call, with one fsync that concurrent
+   * calls share. The future fails with {@link StorageFailure}, and then so do all later ones.
+   */
+  CompletableFuture<Void> sync();
+
+  /**
+   * Says what is committed and what must stay readable. The rest is collected in the background.
+   */
+  void retain(Retention retention);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,32 @@
+package io.tidemark.types;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view of rows as columns. Whoever passes a batch to a method keeps owning its vectors and may
+ * fill them again once the method returns.
+ *
+ * @param weights how often each row is added (positive) or retracted (negative); null if all are 1
+ */
+public record Batch(Vector[] columns, int size, long @Nullable [] weights) {
+  public Batch(Vector[] columns, int size) {
+    this(columns, size, null);
+  }
+
+  /** Returns one empty vector for each type. */
+  public static Vector[] vectorsOf(List<SqlType> types) {
+    Vector[] vectors = new Vector[types.size()];
+    Arrays.setAll(vectors, i -> Vector.of(types.get(i)));
+    return vectors;
+  }
+
+  public Vector column(int index) {
+    return columns[index];
+  }
+
+  public long weight(int row) {
+    return weights == null ? 1 : weights[row];
+  }
+}

@@ -1,0 +1,87 @@
+package io.tidemark.types;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** Strings of bytes, as slices of one array. Rows may be set in any order. */
+public final class BytesVector extends Vector {
+  public byte[] data = new byte[64];
+
+  /** How much of {@link #data} is taken. */
+  public int used;
+
+  public int[] starts = new int[INITIAL_CAPACITY];
+  public int[] lengths = new int[INITIAL_CAPACITY];
+
+  public void add(byte[] bytes, int offset, int length) {
+    set(nextRow(), bytes, offset, length);
+  }
+
+  public void add(byte[] bytes) {
+    add(bytes, 0, bytes.length);
+  }
+
+  public void add(String text) {
+    add(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public void set(int row, byte[] bytes, int offset, int length) {
+    reserveBytes(length);
+    System.arraycopy(bytes, offset, data, used, length);
+    take(row, length);
+  }
+
+  /**
+   * Makes room for the caller to write this many bytes into {@link #data} from {@link #used} on.
+   */
+  public void reserveBytes(int count) {
+    if (count > data.length - used) {
+      data = Arrays.copyOf(data, Math.max(Math.addExact(used, count), data.length * 2));
+    }
+  }
+
+  /** Makes the bytes that the caller wrote from {@link #used} on the value of the row. */
+  public void take(int row, int length) {
+    starts[row] = used;
+    lengths[row] = length;
+    used += length;
+  }
+
+  /** Makes the bytes that the caller wrote from {@link #used} on a new row. */
+  public void addWritten(int length) {
+    take(nextRow(), length);
+  }
+
+  public byte[] bytes(int row) {
+    return Arrays.copyOfRange(data, starts[row], starts[row] + lengths[row]);
+  }
+
+  public String text(int row) {
+    return new String(data, starts[row], lengths[row], StandardCharsets.UTF_8);
+  }
+
+  @Override
+  public void clear() {
+    super.clear();
+    used = 0;
+  }
+
+  @Override
+  void grow(int capacity) {
+    starts = Arrays.copyOf(starts, capacity);
+    lengths = Arrays.copyOf(lengths, capacity);
+  }
+
+  @Override
+  void copyValue(int row, Vector source, int sourceRow) {
+    BytesVector from = (BytesVector) source;
+    set(row, from.data, from.starts[sourceRow], from.lengths[sourceRow]);
+  }
+
+  @Override
+  void gatherValues(Vector source, int[] rows, int count) {
+    for (int i = 0; i < count; i++) {
+      copyValue(size + i, source, rows[i]);
+    }
+  }
+}

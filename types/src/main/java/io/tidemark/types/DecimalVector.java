@@ -1,0 +1,73 @@
+package io.tidemark.types;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+
+/**
+ * Exact numbers. As in PostgreSQL, each value has its own scale. One that fits is a long and a
+ * scale; any other has the scale {@link #WIDE} and is a {@link BigDecimal}.
+ */
+public final class DecimalVector extends Vector {
+  public static final byte WIDE = -1;
+  public static final int MAX_COMPACT_SCALE = 18;
+
+  public long[] unscaled = new long[INITIAL_CAPACITY];
+  public byte[] scales = new byte[INITIAL_CAPACITY];
+  private BigDecimal[] wide = new BigDecimal[0];
+
+  public void add(long unscaledValue, int scale) {
+    set(nextRow(), unscaledValue, scale);
+  }
+
+  public void add(BigDecimal value) {
+    set(nextRow(), value);
+  }
+
+  /** Sets a value whose scale lies between 0 and {@link #MAX_COMPACT_SCALE}. */
+  public void set(int row, long unscaledValue, int scale) {
+    unscaled[row] = unscaledValue;
+    scales[row] = (byte) scale;
+  }
+
+  public void set(int row, BigDecimal value) {
+    BigDecimal plain = value.scale() < 0 ? value.setScale(0) : value;
+    BigInteger digits = plain.unscaledValue();
+    if (plain.scale() <= MAX_COMPACT_SCALE && digits.bitLength() < Long.SIZE) {
+      set(row, digits.longValue(), plain.scale());
+      return;
+    }
+    if (wide.length <= row) {
+      wide = Arrays.copyOf(wide, unscaled.length);
+    }
+    wide[row] = plain;
+    scales[row] = WIDE;
+  }
+
+  public BigDecimal get(int row) {
+    return scales[row] == WIDE ? wide[row] : BigDecimal.valueOf(unscaled[row], scales[row]);
+  }
+
+  @Override
+  void grow(int capacity) {
+    unscaled = Arrays.copyOf(unscaled, capacity);
+    scales = Arrays.copyOf(scales, capacity);
+  }
+
+  @Override
+  void copyValue(int row, Vector source, int sourceRow) {
+    DecimalVector from = (DecimalVector) source;
+    if (from.scales[sourceRow] == WIDE) {
+      set(row, from.wide[sourceRow]);
+    } else {
+      set(row, from.unscaled[sourceRow], from.scales[sourceRow]);
+    }
+  }
+
+  @Override
+  void gatherValues(Vector source, int[] rows, int count) {
+    for (int i = 0; i < count; i++) {
+      copyValue(size + i, source, rows[i]);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.tidemark.types;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A SQL type.
+ *
+ * @param precision the declared digits of a numeric or length of a varchar, or {@link #ANY}
+ * @param scale the declared scale of a numeric, or {@link #ANY}
+ * @param element an array's element type
+ */
+public record SqlType(Kind kind, int precision, int scale, @Nullable SqlType element) {
+  public static final int ANY = -1;
+
+  public static final SqlType BOOLEAN = of(Kind.BOOLEAN);
+  public static final SqlType SMALLINT = of(Kind.SMALLINT);
+  public static final SqlType INTEGER = of(Kind.INTEGER);
+  public static final SqlType BIGINT = of(Kind.BIGINT);
+  public static final SqlType REAL = of(Kind.REAL);
+  public static final SqlType DOUBLE = of(Kind.DOUBLE);
+  public static final SqlType NUMERIC = of(Kind.NUMERIC);
+  public static final SqlType TEXT = of(Kind.TEXT);
+  public static final SqlType BYTEA = of(Kind.BYTEA);
+  public static final SqlType UUID = of(Kind.UUID);
+  public static final SqlType DATE = of(Kind.DATE);
+  public static final SqlType TIMESTAMP = of(Kind.TIMESTAMP);
+  public static final SqlType TIMESTAMPTZ = of(Kind.TIMESTAMPTZ);
+  public static final SqlType INTERVAL = of(Kind.INTERVAL);
+  public static final SqlType UNKNOWN = of(Kind.UNKNOWN);
+
+  /** The families of types, and how a {@link Vector} holds each. */
+  public enum Kind {
+    /** 0 or 1 in a {@link LongVector}. */
+    BOOLEAN,
+    SMALLINT,
+    INTEGER,
+    BIGINT,
+    /** A float, widened, in a {@link DoubleVector}. */
+    REAL,
+    DOUBLE,
+    /** In a {@link DecimalVector}. */
+    NUMERIC,
+    /** UTF-8 in a {@link BytesVector}. */
+    TEXT,
+    VARCHAR,
+    BYTEA,
+    /** Sixteen bytes in a {@link BytesVector}. */
+    UUID,
+    /** Days since 1970 in a {@link LongVector}. */
+    DATE,
+    /** Microseconds since 1970 in a {@link LongVector}. */
+    TIMESTAMP,
+    TIMESTAMPTZ,
+    /** An {@link Interval} in an {@link ObjectVector}. */
+    INTERVAL,
+    /** A {@link Vector} of all the elements, in an {@link ObjectVector}. */
+    ARRAY,
+    /** A quoted literal or a parameter whose type is still open. Held like text. */
+    UNKNOWN
+  }
+
+  public static SqlType of(Kind kind) {
+    return new SqlType(kind, ANY, ANY, null);
+  }
+
+  public static SqlType numeric(int precision, int scale) {
+    return new SqlType(Kind.NUMERIC, precision, scale, null);
+  }
+
+  public static SqlType arrayOf(SqlType element) {
+    return new SqlType(Kind.ARRAY, ANY, ANY, element);
+  }
+}

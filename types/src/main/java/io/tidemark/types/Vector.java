@@ -1,0 +1,109 @@
+package io.tidemark.types;
+
+import java.util.Arrays;
+import java.util.UUID;
+
+/**
+ * A growable column of values, made to be filled, read, cleared and filled again. Its arrays are
+ * public so that row loops stay plain; they may be longer than {@link #size}, and any call that
+ * adds rows may replace them.
+ */
+public abstract sealed class Vector
+    permits LongVector, DoubleVector, DecimalVector, BytesVector, ObjectVector {
+  static final int INITIAL_CAPACITY = 8;
+
+  /**
+   * Which rows are NULL. All false while {@link #hasNulls} is false. A NULL's value is arbitrary.
+   */
+  public boolean[] nulls = new boolean[INITIAL_CAPACITY];
+
+  /** False promises that no row is NULL. */
+  public boolean hasNulls;
+
+  public int size;
+
+  /** Returns an empty vector that holds values of the type. */
+  public static Vector of(SqlType type) {
+    return switch (type.kind()) {
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> new LongVector();
+      case REAL, DOUBLE -> new DoubleVector();
+      case NUMERIC -> new DecimalVector();
+      case TEXT, VARCHAR, BYTEA, UUID, UNKNOWN -> new BytesVector();
+      case INTERVAL, ARRAY -> new ObjectVector();
+    };
+  }
+
+  public final boolean isNull(int row) {
+    return nulls[row];
+  }
+
+  public final void setNull(int row) {
+    nulls[row] = true;
+    hasNulls = true;
+  }
+
+  public final void addNull() {
+    setNull(nextRow());
+  }
+
+  /** Removes all rows and keeps the memory. */
+  public void clear() {
+    if (hasNulls) {
+      Arrays.fill(nulls, 0, size, false);
+      hasNulls = false;
+    }
+    size = 0;
+  }
+
+  /** Clears the vector and gives it this many rows, none NULL, for the caller to overwrite. */
+  public final void reset(int rows) {
+    clear();
+    reserve(rows);
+    size = rows;
+  }
+
+  /** Makes room for this many rows in all. */
+  public final void reserve(int rows) {
+    if (rows > nulls.length) {
+      int capacity = Math.max(rows, nulls.length * 2);
+      nulls = Arrays.copyOf(nulls, capacity);
+      grow(capacity);
+    }
+  }
+
+  /** Appends a copy of one row of a vector of the same class. */
+  public final void addFrom(Vector source, int row) {
+    if (source.nulls[row]) {
+      addNull();
+    } else {
+      copyValue(nextRow(), source, row);
+    }
+  }
+
+  /** Appends copies of the rows {@code rows[0..count)} of a vector of the same class. */
+  public final void gather(Vector source, int[] rows, int count) {
+    reserve(size + count);
+    if (source.hasNulls) {
+      for (int i = 0; i < count; i++) {
+        addFrom(source, rows[i]);
+      }
+    } else {
+      gatherValues(source, rows, count);
+      size += count;
+    }
+  }
+
+  final int nextRow() {
+    reserve(size + 1);
+    return size++;
+  }
+
+  abstract void grow(int capacity);
+
+  abstract void copyValue(int row, Vector source, int sourceRow);
+
+  /**
+   * Writes the values from {@link #size} on. Each class has its own loop to keep it monomorphic.
+   */
+  abstract void gatherValues(Vector source, int[] rows, int count);
+}
