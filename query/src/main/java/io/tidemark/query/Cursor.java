@@ -1,0 +1,18 @@
+package io.tidemark.query;
+
+/**
+ * One execution of a query, for one thread at a time. It works only inside {@link #next}, so a
+ * client that stops reading holds no more than the pages that are in flight.
+ */
+public interface Cursor extends AutoCloseable {
+  /**
+   * Does a bounded amount of work, and never blocks.
+   *
+   * @throws SqlException if the query fails. Only {@link #close} may follow.
+   */
+  Step next();
+
+  /** Cancels the query if it is unfinished, and recycles its memory. A second call does nothing. */
+  @Override
+  void close();
+}

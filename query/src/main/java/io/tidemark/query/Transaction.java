@@ -1,0 +1,57 @@
+package io.tidemark.query;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.types.Batch;
+import io.tidemark.types.SqlException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Gathers writes at a gateway into one request for {@link ShardRequests#write}. Until that is sent
+ * they have no effect, so to roll back is to drop this object. One statement runs at a time, and
+ * after a failure the transaction must be dropped.
+ *
+ * <p>Statements may read shards. Hold their epoch until their future completes, or cancel the
+ * future to stop them. They run in the calling thread and go on in {@code executor}.
+ */
+public interface Transaction {
+  /** The most bytes that one request may have. A larger one fails with 54000. */
+  int MAX_REQUEST_BYTES = 64 << 20;
+
+  static Transaction begin() {
+    throw SqlException.unsupported("writing");
+  }
+
+  /**
+   * Builds the request for a statement that is a transaction of its own. An UPDATE or DELETE will
+   * run on the latest state and cannot conflict. {@link #rowCount} gives the statement's count.
+   */
+  static CompletableFuture<byte[]> autocommit(
+      Statement.Write write, Catalog catalog, QueryContext context, Executor executor) {
+    throw SqlException.unsupported("writing");
+  }
+
+  /** Returns how many rows a request changed, given its result. */
+  static long rowCount(byte[] result) {
+    return ByteBuffer.wrap(result).getLong();
+  }
+
+  /**
+   * Runs a statement at the context's epoch, which is the same for the whole transaction, over the
+   * transaction's earlier writes. Completes with its row count.
+   */
+  CompletableFuture<Long> execute(
+      Statement.Write write, Catalog catalog, QueryContext context, Executor executor);
+
+  /** Inserts rows that have all of the table's columns, as COPY does. */
+  void insert(Relation.Table table, Batch rows);
+
+  /** Returns whether there is nothing to commit. */
+  boolean isEmpty();
+
+  /** Returns the request that commits all writes so far. */
+  byte[] request();
+}
