@@ -16,6 +16,7 @@ public interface PreparedQuery {
    *
    * @throws SqlException if it cannot be run
    */
+  @SuppressWarnings("DoNotCallSuggester")
   static PreparedQuery prepare(Statement.Query query, Catalog catalog) {
     throw SqlException.unsupported("SELECT");
   }

@@ -7,6 +7,7 @@ public final class Requests {
   private Requests() {}
 
   /** Returns a handler for all of a node's shards and threads. */
+  @SuppressWarnings("DoNotCallSuggester")
   public static ShardRequests create() {
     throw SqlException.unsupported("reading shards");
   }

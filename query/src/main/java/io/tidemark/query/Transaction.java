@@ -21,6 +21,7 @@ public interface Transaction {
   /** The most bytes that one request may have. A larger one fails with 54000. */
   int MAX_REQUEST_BYTES = 64 << 20;
 
+  @SuppressWarnings("DoNotCallSuggester")
   static Transaction begin() {
     throw SqlException.unsupported("writing");
   }
@@ -29,6 +30,7 @@ public interface Transaction {
    * Builds the request for a statement that is a transaction of its own. An UPDATE or DELETE will
    * run on the latest state and cannot conflict. {@link #rowCount} gives the statement's count.
    */
+  @SuppressWarnings("DoNotCallSuggester")
   static CompletableFuture<byte[]> autocommit(
       Statement.Write write, Catalog catalog, QueryContext context, Executor executor) {
     throw SqlException.unsupported("writing");
