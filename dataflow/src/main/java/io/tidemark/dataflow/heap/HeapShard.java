@@ -1,0 +1,78 @@
+package io.tidemark.dataflow.heap;
+
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.InvariantViolation;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Tables that live on the heap and have no versions. It belongs to one thread. */
+public final class HeapShard implements ShardWriter {
+  private final Map<TableId, NavigableMap<byte[], byte[]>> tables = new HashMap<>();
+
+  @Override
+  public void get(TableId table, BytesVector keys, BytesVector values) {
+    NavigableMap<byte[], byte[]> rows = rowsOf(table);
+    for (int i = 0; i < keys.size; i++) {
+      byte[] value = rows.get(keys.bytes(i));
+      if (value == null) {
+        values.addNull();
+      } else {
+        values.add(value);
+      }
+    }
+  }
+
+  @Override
+  public void put(TableId table, BytesVector keys, BytesVector values) {
+    NavigableMap<byte[], byte[]> rows = rowsOf(table);
+    for (int i = 0; i < keys.size; i++) {
+      if (values.isNull(i)) {
+        rows.remove(keys.bytes(i));
+      } else {
+        rows.put(keys.bytes(i), values.bytes(i));
+      }
+    }
+  }
+
+  @Override
+  public int scan(
+      TableId table,
+      KeyRange range,
+      byte @Nullable [] after,
+      int limit,
+      BytesVector keys,
+      BytesVector values) {
+    byte[] end = range.to();
+    if (!table.ordered() && (range.from().length > 0 || end != null)) {
+      throw new InvariantViolation("a range of %s, which has no order".formatted(table));
+    }
+    boolean resumes = after != null && Arrays.compareUnsigned(after, range.from()) >= 0;
+    int count = 0;
+    for (Map.Entry<byte[], byte[]> row :
+        rowsOf(table).tailMap(resumes ? after : range.from(), !resumes).entrySet()) {
+      if (count == limit || (end != null && Arrays.compareUnsigned(row.getKey(), end) >= 0)) {
+        break;
+      }
+      keys.add(row.getKey());
+      values.add(row.getValue());
+      count++;
+    }
+    return count;
+  }
+
+  /** Returns how many rows all tables hold together. */
+  public int rowCount() {
+    return tables.values().stream().mapToInt(Map::size).sum();
+  }
+
+  private NavigableMap<byte[], byte[]> rowsOf(TableId table) {
+    return tables.computeIfAbsent(table, _ -> new TreeMap<>(Arrays::compareUnsigned));
+  }
+}
