@@ -24,5 +24,9 @@
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-expression</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
   </dependencies>
 </project>
