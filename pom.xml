@@ -276,12 +276,34 @@
       </plugins>
     </pluginManagement>
     <plugins>
+      <!-- bin/tidemark starts a module with this class path, which has no test libraries. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>process-classes</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <outputFile>${project.build.directory}/runtime.classpath</outputFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <systemPropertyVariables>
+            <tidemark.home>${maven.multiModuleProjectDirectory}</tidemark.home>
+          </systemPropertyVariables>
+          <environmentVariables>
+            <TIDEMARK_BUILD>${maven.multiModuleProjectDirectory}</TIDEMARK_BUILD>
+          </environmentVariables>
         </configuration>
       </plugin>
       <plugin>

@@ -1,0 +1,171 @@
+package io.tidemark.testkit;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Real node processes, driven through {@code bin/tidemark cluster}. Nodes count from 0. */
+public final class LocalCluster implements AutoCloseable {
+  private final Path dir;
+  private final Options options;
+  private final Thread stopAtExit = new Thread(this::down, "stop-cluster");
+  private volatile List<Member> members = List.of();
+
+  /**
+   * How to start a cluster.
+   *
+   * @param basePort 0 for any free ports
+   * @param memory each node's budget
+   * @param cpus the processors for all nodes together, as {@code taskset} lists them; empty for all
+   * @param javaOptions further options for the nodes' JVMs
+   */
+  public record Options(
+      int nodes, int basePort, String memory, int shards, String cpus, String javaOptions) {
+    /** Three nodes that suit a test on a small machine. */
+    public static final Options SMALL = new Options(3, 0, "1g", 16, "", "");
+
+    public Options withNodes(int count) {
+      return new Options(count, basePort, memory, shards, cpus, javaOptions);
+    }
+  }
+
+  /** One node. Its {@code pid} is empty while it is not running. */
+  public record Member(
+      String name, List<String> roles, OptionalLong pid, Path dataDir, int sqlPort, Path logFile) {}
+
+  private LocalCluster(Path dir, Options options) {
+    this.dir = dir;
+    this.options = options;
+  }
+
+  /** Creates a cluster in the folder, and returns once it serves SQL. */
+  public static LocalCluster start(Path dir, Options options) {
+    LocalCluster cluster = new LocalCluster(dir, options);
+    int basePort =
+        options.basePort() > 0 ? options.basePort() : FreePorts.range(10 * options.nodes());
+    Runtime.getRuntime().addShutdownHook(cluster.stopAtExit);
+    cluster.up(
+        "--nodes=" + options.nodes(),
+        "--base-port=" + basePort,
+        "--memory=" + options.memory(),
+        "--shards=" + options.shards());
+    return cluster;
+  }
+
+  /** Starts whichever nodes are not running, and returns once they serve SQL. */
+  public void restart() {
+    up();
+  }
+
+  private void up(String... arguments) {
+    ProcessBuilder call = command("up", arguments);
+    if (!options.cpus().isEmpty()) {
+      call.command().addAll(0, List.of("taskset", "-c", options.cpus()));
+    }
+    call.environment().merge("TIDEMARK_JAVA_OPTS", options.javaOptions(), (a, b) -> a + " " + b);
+    Commands.run(call).checkedOutput();
+    members = status();
+  }
+
+  /** Stops all nodes in an orderly way. */
+  public void down() {
+    Commands.run(command("down")).checkedOutput();
+  }
+
+  /** Asks the command line for the nodes as they are now. */
+  public List<Member> status() {
+    String json = Commands.run(command("status", "--json")).checkedOutput();
+    return JsonMapper.shared()
+        .readTree(json)
+        .get("nodes")
+        .valueStream()
+        .map(LocalCluster::member)
+        .toList();
+  }
+
+  /** Returns the nodes as they were after the last start. */
+  public List<Member> members() {
+    return members;
+  }
+
+  /** Sends SIGKILL to the nodes at once, and returns when they are gone. */
+  public void kill(int... nodes) {
+    signal("KILL", nodes);
+    List<Member> now;
+    do {
+      now = status();
+    } while (anyRunning(now, nodes));
+  }
+
+  public void killAll() {
+    kill(IntStream.range(0, members.size()).toArray());
+  }
+
+  public void pause(int node) {
+    signal("STOP", node);
+  }
+
+  public void resume(int node) {
+    signal("CONT", node);
+  }
+
+  public int sqlPort(int node) {
+    return members.get(node).sqlPort();
+  }
+
+  /** Returns a URL to which further parameters can be appended with {@code &}. */
+  public String jdbcUrl(int node) {
+    return "jdbc:postgresql://127.0.0.1:" + sqlPort(node) + "/tidemark?user=tidemark";
+  }
+
+  public Connection connect(int node) throws SQLException {
+    return DriverManager.getConnection(jdbcUrl(node));
+  }
+
+  /** Stops the nodes and leaves the folder to its owner. */
+  @Override
+  public void close() {
+    down();
+    try {
+      Runtime.getRuntime().removeShutdownHook(stopAtExit);
+    } catch (IllegalStateException exiting) {
+      // The hook is running too, and stopping twice does no harm.
+    }
+  }
+
+  private static boolean anyRunning(List<Member> members, int[] nodes) {
+    return Arrays.stream(nodes).anyMatch(node -> members.get(node).pid().isPresent());
+  }
+
+  private void signal(String name, int... nodes) {
+    String pids =
+        Arrays.stream(nodes)
+            .mapToObj(node -> Long.toString(members.get(node).pid().orElseThrow()))
+            .collect(Collectors.joining(" "));
+    Commands.run("sh", "-c", "kill -s " + name + " " + pids).checkedOutput();
+  }
+
+  private ProcessBuilder command(String verb, String... arguments) {
+    ProcessBuilder call = Commands.tidemark("cluster", verb, "--dir=" + dir);
+    call.command().addAll(List.of(arguments));
+    return call;
+  }
+
+  private static Member member(JsonNode node) {
+    return new Member(
+        node.get("name").asString(),
+        node.get("roles").valueStream().map(JsonNode::asString).toList(),
+        node.get("pid").isNull() ? OptionalLong.empty() : OptionalLong.of(node.get("pid").asLong()),
+        Path.of(node.get("data_dir").asString()),
+        node.get("sql_port").asInt(),
+        Path.of(node.get("log_file").asString()));
+  }
+}
