@@ -1,0 +1,54 @@
+package io.tidemark.types;
+
+import java.time.LocalDate;
+
+/** The units and ranges of dates and timestamps. */
+public final class Timestamps {
+  public static final long MICROS_PER_SECOND = 1_000_000;
+  public static final long MICROS_PER_MINUTE = 60 * MICROS_PER_SECOND;
+  public static final long MICROS_PER_HOUR = 60 * MICROS_PER_MINUTE;
+  public static final long MICROS_PER_DAY = 24 * MICROS_PER_HOUR;
+
+  /** The length of a month wherever an interval's parts must be weighed against each other. */
+  public static final int DAYS_PER_MONTH = 30;
+
+  private static final long FIRST_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
+  private static final long LAST_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
+  private static final long LAST_TIMESTAMP_DAY = LocalDate.of(294_246, 12, 31).toEpochDay();
+
+  private Timestamps() {}
+
+  /** Returns the day if it is a valid date. */
+  public static long date(long day) {
+    if (day < FIRST_DAY || day > LAST_DAY) {
+      throw outOfRange("date");
+    }
+    return day;
+  }
+
+  /** Returns the timestamp that lies any number of microseconds from the start of a day. */
+  public static long timestamp(long day, long micros) {
+    long wholeDays = day + Math.floorDiv(micros, MICROS_PER_DAY);
+    if (wholeDays < FIRST_DAY || wholeDays > LAST_TIMESTAMP_DAY) {
+      throw outOfRange("timestamp");
+    }
+    return day * MICROS_PER_DAY + micros;
+  }
+
+  public static long dayOf(long timestamp) {
+    return Math.floorDiv(timestamp, MICROS_PER_DAY);
+  }
+
+  public static long microsOfDay(long timestamp) {
+    return Math.floorMod(timestamp, MICROS_PER_DAY);
+  }
+
+  /** Returns the whole days of an interval's span, by which intervals are compared first. */
+  public static long spanDays(Interval interval) {
+    return (long) interval.months() * DAYS_PER_MONTH + interval.days() + dayOf(interval.micros());
+  }
+
+  public static SqlException outOfRange(String typeName) {
+    return new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, typeName + " out of range");
+  }
+}

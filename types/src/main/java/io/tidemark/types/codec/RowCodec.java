@@ -1,0 +1,220 @@
+package io.tidemark.types.codec;
+
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.DecimalVector;
+import io.tidemark.types.DoubleVector;
+import io.tidemark.types.Interval;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.ObjectVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/**
+ * Rows: compact strings that decode to exactly the values that were encoded.
+ *
+ * <p>NULL is the byte 00. Integers and a double's bits are {@link Varints}. A numeric is its scale
+ * and unscaled value, or a negated scale and two's complement bytes. Bytes and arrays follow their
+ * length.
+ */
+public final class RowCodec extends TupleCodec {
+  private static final byte NULL = 0;
+
+  public RowCodec(List<Field> fields) {
+    super(fields);
+  }
+
+  /** Returns the codec of all columns. */
+  public static RowCodec of(List<SqlType> types) {
+    return new RowCodec(Field.all(types));
+  }
+
+  /** Returns the codec of some columns of rows with these types. */
+  public static RowCodec of(List<SqlType> types, List<Integer> columns) {
+    return new RowCodec(Field.of(types, columns));
+  }
+
+  /** Encodes a whole batch, with its weights, column by column. */
+  public byte[] encodeBatch(Batch batch) {
+    int size = batch.size();
+    long[] weights = batch.weights();
+    long bound = Varints.MAX_BYTES * (weights == null ? 2 : 2L + size);
+    for (Field field : fields) {
+      for (int row = 0; row < size; row++) {
+        bound += maxBytes(batch.column(field.column()), row);
+      }
+    }
+    byte[] data = new byte[Math.toIntExact(bound)];
+    int at = Varints.write(data, Varints.write(data, 0, size), weights == null ? 0 : 1);
+    for (int row = 0; weights != null && row < size; row++) {
+      at = Varints.write(data, at, weights[row]);
+    }
+    for (Field field : fields) {
+      Vector column = batch.column(field.column());
+      for (int row = 0; row < size; row++) {
+        at = write(field, column, row, data, at);
+      }
+    }
+    return Arrays.copyOf(data, at);
+  }
+
+  /** Decodes what {@link #encodeBatch} wrote, into new vectors. */
+  public Batch decodeBatch(byte[] data) {
+    int size = Math.toIntExact(Varints.read(data, 0));
+    int at = Varints.skip(data, 0);
+    long[] weights = Varints.read(data, at++) == 0 ? null : new long[size];
+    for (int row = 0; weights != null && row < size; row++) {
+      weights[row] = Varints.read(data, at);
+      at = Varints.skip(data, at);
+    }
+    Vector[] columns = new Vector[fields.length];
+    for (int f = 0; f < fields.length; f++) {
+      columns[f] = Vector.of(fields[f].type());
+      columns[f].reserve(size);
+      for (int row = 0; row < size; row++) {
+        at = read(fields[f], data, at, columns[f]);
+      }
+    }
+    return new Batch(columns, size, weights);
+  }
+
+  @Override
+  int maxBytes(Vector column, int row) {
+    if (column instanceof LongVector || column.nulls[row]) {
+      return Varints.MAX_BYTES;
+    }
+    if (column instanceof BytesVector bytes) {
+      return Varints.MAX_BYTES + bytes.lengths[row];
+    }
+    if (column instanceof DecimalVector decimals) {
+      return decimals.scales[row] == DecimalVector.WIDE
+          ? 2 * Varints.MAX_BYTES + decimals.get(row).precision()
+          : 1 + Varints.MAX_BYTES;
+    }
+    if (column instanceof ObjectVector objects && objects.values[row] instanceof Vector array) {
+      return Varints.MAX_BYTES + IntStream.range(0, array.size).map(i -> maxBytes(array, i)).sum();
+    }
+    return 3 * Varints.MAX_BYTES;
+  }
+
+  @Override
+  int write(Field field, Vector column, int row, byte[] data, int at) {
+    if (column.nulls[row]) {
+      data[at] = NULL;
+      return at + 1;
+    }
+    return column instanceof LongVector longs
+        ? Varints.write(data, at, longs.values[row])
+        : writeOther(field, column, row, data, at);
+  }
+
+  private int writeOther(Field field, Vector column, int row, byte[] data, int at) {
+    if (column instanceof BytesVector bytes) {
+      return writeBytes(bytes.data, bytes.starts[row], bytes.lengths[row], data, at);
+    }
+    if (column instanceof DecimalVector decimals) {
+      if (decimals.scales[row] != DecimalVector.WIDE) {
+        at = Varints.write(data, at, decimals.scales[row]);
+        return Varints.write(data, at, decimals.unscaled[row]);
+      }
+      BigDecimal wide = decimals.get(row);
+      byte[] digits = wide.unscaledValue().toByteArray();
+      return writeBytes(digits, 0, digits.length, data, Varints.write(data, at, ~wide.scale()));
+    }
+    if (column instanceof DoubleVector doubles) {
+      // Round numbers end in zero bytes, which cost nothing once they lead.
+      return Varints.write(
+          data, at, Long.reverseBytes(Double.doubleToLongBits(doubles.values[row])));
+    }
+    Object value = ((ObjectVector) column).values[row];
+    if (value instanceof Interval(int months, int days, long micros)) {
+      return Varints.write(
+          data, Varints.write(data, Varints.write(data, at, months), days), micros);
+    }
+    Vector array = (Vector) value;
+    Field element = elementOf(field);
+    at = Varints.write(data, at, array.size);
+    for (int i = 0; i < array.size; i++) {
+      at = write(element, array, i, data, at);
+    }
+    return at;
+  }
+
+  private static int writeBytes(byte[] bytes, int offset, int length, byte[] data, int at) {
+    int start = Varints.write(data, at, length);
+    System.arraycopy(bytes, offset, data, start, length);
+    return start + length;
+  }
+
+  @Override
+  int read(Field field, byte[] data, int at, Vector into) {
+    if (data[at] == NULL) {
+      into.addNull();
+      return at + 1;
+    }
+    long head = Varints.read(data, at);
+    int next = Varints.skip(data, at);
+    if (into instanceof LongVector longs) {
+      longs.add(head);
+      return next;
+    }
+    return readOther(field, head, data, next, into);
+  }
+
+  /** Reads the rest of a value whose first varint was {@code head}. */
+  private int readOther(Field field, long head, byte[] data, int at, Vector into) {
+    if (into instanceof BytesVector bytes) {
+      bytes.add(data, at, (int) head);
+      return at + (int) head;
+    }
+    if (into instanceof DecimalVector decimals) {
+      long second = Varints.read(data, at);
+      int next = Varints.skip(data, at);
+      if (head >= 0) {
+        decimals.add(second, (int) head);
+        return next;
+      }
+      decimals.add(new BigDecimal(new BigInteger(data, next, (int) second), (int) ~head));
+      return next + (int) second;
+    }
+    if (into instanceof DoubleVector doubles) {
+      doubles.add(Double.longBitsToDouble(Long.reverseBytes(head)));
+      return at;
+    }
+    if (field.type().kind() == SqlType.Kind.INTERVAL) {
+      int next = Varints.skip(data, at);
+      ((ObjectVector) into)
+          .add(new Interval((int) head, (int) Varints.read(data, at), Varints.read(data, next)));
+      return Varints.skip(data, next);
+    }
+    Field element = elementOf(field);
+    Vector array = Vector.of(element.type());
+    for (long i = 0; i < head; i++) {
+      at = read(element, data, at, array);
+    }
+    ((ObjectVector) into).add(array);
+    return at;
+  }
+
+  @Override
+  int skip(Field field, byte[] data, int at) {
+    if (data[at] == NULL) {
+      return at + 1;
+    }
+    int next = Varints.skip(data, at);
+    return switch (field.type().kind()) {
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ, REAL, DOUBLE -> next;
+      case TEXT, VARCHAR, BYTEA, UUID, UNKNOWN -> next + (int) Varints.read(data, at);
+      case NUMERIC ->
+          Varints.skip(data, next)
+              + (Varints.read(data, at) < 0 ? (int) Varints.read(data, next) : 0);
+      case INTERVAL, ARRAY -> super.skip(field, data, at);
+    };
+  }
+}

@@ -1,0 +1,135 @@
+package io.tidemark.types.codec;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns some columns of a batch into one string of bytes for each row, and back, a column at a
+ * time. A string is its fields' encodings one after another, so strings can be joined and a prefix
+ * can be decoded alone. Codecs hold no state and are safe from any thread.
+ */
+public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
+  final Field[] fields;
+
+  TupleCodec(List<Field> fields) {
+    this.fields = fields.toArray(Field[]::new);
+  }
+
+  /** Returns the types of the fields, which are those of the vectors that decoding fills. */
+  public final List<SqlType> types() {
+    return Arrays.stream(fields).map(Field::type).toList();
+  }
+
+  /** Appends one string for each row of the batch. */
+  public final void encode(Batch batch, BytesVector into) {
+    encode(batch.columns(), null, batch.size(), into);
+  }
+
+  /**
+   * Appends one string for each of {@code rows[0..count)}, or with null for the first {@code count}
+   * rows. The strings may have gaps between them in {@code into.data}.
+   */
+  public final void encode(Vector[] columns, int @Nullable [] rows, int count, BytesVector into) {
+    int first = into.size;
+    into.reserve(first + count);
+    int[] starts = into.starts;
+    // Until the last loop, a row's length holds first its upper bound and then its write position.
+    int[] cursors = into.lengths;
+    Arrays.fill(cursors, first, first + count, 0);
+    for (Field field : fields) {
+      Vector column = columns[field.column()];
+      for (int i = 0; i < count; i++) {
+        cursors[first + i] += maxBytes(column, rows == null ? i : rows[i]);
+      }
+    }
+    int end = into.used;
+    for (int i = first; i < first + count; i++) {
+      starts[i] = end;
+      end = Math.addExact(end, cursors[i]);
+      cursors[i] = starts[i];
+    }
+    into.reserveBytes(end - into.used);
+    byte[] data = into.data;
+    for (Field field : fields) {
+      Vector column = columns[field.column()];
+      for (int i = 0; i < count; i++) {
+        cursors[first + i] =
+            write(field, column, rows == null ? i : rows[i], data, cursors[first + i]);
+      }
+    }
+    for (int i = first; i < first + count; i++) {
+      cursors[i] -= starts[i];
+    }
+    into.used = end;
+    into.size += count;
+  }
+
+  /** Decodes all strings, as {@link #decode(BytesVector, int[], int, Vector[])} does. */
+  public final void decode(BytesVector from, @Nullable Vector[] into) {
+    decode(from, null, from.size, into);
+  }
+
+  /**
+   * Appends the fields of the strings {@code rows[0..count)}, or with null of the first {@code
+   * count}. A NULL string gives a NULL in every field.
+   *
+   * @param into one vector for each field. Fields whose vector is null or missing are skipped.
+   */
+  public final void decode(
+      BytesVector from, int @Nullable [] rows, int count, @Nullable Vector[] into) {
+    int[] cursors = new int[count];
+    for (int i = 0; i < count; i++) {
+      int row = rows == null ? i : rows[i];
+      cursors[i] = from.nulls[row] ? -1 : from.starts[row];
+    }
+    decodeAt(from.data, cursors, count, into);
+  }
+
+  /**
+   * Decodes strings that start at the positions {@code cursors[0..count)}, and moves each position
+   * past the first {@code into.length} fields. A negative position gives NULLs.
+   */
+  public final void decodeAt(byte[] data, int[] cursors, int count, @Nullable Vector[] into) {
+    for (int f = 0; f < into.length; f++) {
+      Field field = fields[f];
+      Vector column = into[f];
+      if (column == null) {
+        for (int i = 0; i < count; i++) {
+          cursors[i] = cursors[i] < 0 ? -1 : skip(field, data, cursors[i]);
+        }
+        continue;
+      }
+      column.reserve(column.size + count);
+      for (int i = 0; i < count; i++) {
+        if (cursors[i] < 0) {
+          column.addNull();
+        } else {
+          cursors[i] = read(field, data, cursors[i], column);
+        }
+      }
+    }
+  }
+
+  /** Returns how many bytes {@link #write} may touch. */
+  abstract int maxBytes(Vector column, int row);
+
+  /** Returns the position after the value, as {@link #read} and {@link #skip} do. */
+  abstract int write(Field field, Vector column, int row, byte[] data, int at);
+
+  abstract int read(Field field, byte[] data, int at, Vector into);
+
+  int skip(Field field, byte[] data, int at) {
+    return read(field, data, at, Vector.of(field.type()));
+  }
+
+  static Field elementOf(Field array) {
+    return Field.ascending(0, requireNonNull(array.type().element()));
+  }
+}

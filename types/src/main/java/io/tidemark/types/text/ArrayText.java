@@ -1,0 +1,111 @@
+package io.tidemark.types.text;
+
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Arrays of one dimension as text: {@code {1,NULL,"a b"}}. */
+final class ArrayText {
+  private final String text;
+  private int at;
+
+  private ArrayText(String text) {
+    this.text = text;
+  }
+
+  static Vector parse(SqlType element, String text) {
+    return new ArrayText(text.trim()).read(element);
+  }
+
+  private Vector read(SqlType element) {
+    if (text.startsWith("[")) {
+      throw SqlException.unsupported("an array with explicit bounds");
+    }
+    Vector array = Vector.of(element);
+    expect('{');
+    if (nextVisible() != '}') {
+      TextFormat.parse(element, readElement(), array);
+      while (nextVisible() == ',') {
+        at++;
+        TextFormat.parse(element, readElement(), array);
+      }
+    }
+    expect('}');
+    if (at < text.length()) {
+      throw malformed();
+    }
+    return array;
+  }
+
+  private @Nullable String readElement() {
+    if (nextVisible() == '{') {
+      throw SqlException.unsupported("a multidimensional array");
+    }
+    boolean quoted = peek() == '"';
+    at += quoted ? 1 : 0;
+    StringBuilder value = new StringBuilder();
+    boolean escaped = false;
+    int kept = 0;
+    while ((quoted ? "\"" : ",{}\"").indexOf(peek()) < 0) {
+      boolean escape = peek() == '\\';
+      at += escape ? 1 : 0;
+      escaped |= escape;
+      value.append(peek());
+      kept = quoted || escape || peek() > ' ' ? value.length() : kept;
+      at++;
+    }
+    at += quoted ? 1 : 0;
+    if (kept == 0 && !quoted) {
+      throw malformed();
+    }
+    String result = value.substring(0, kept);
+    return !quoted && !escaped && result.equalsIgnoreCase("null") ? null : result;
+  }
+
+  private void expect(char wanted) {
+    if (nextVisible() != wanted) {
+      throw malformed();
+    }
+    at++;
+  }
+
+  private char nextVisible() {
+    while (peek() <= ' ') {
+      at++;
+    }
+    return peek();
+  }
+
+  private char peek() {
+    if (at >= text.length()) {
+      throw malformed();
+    }
+    return text.charAt(at);
+  }
+
+  private SqlException malformed() {
+    return new SqlException(
+        SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal: \"" + text + "\"");
+  }
+
+  static String format(SqlType element, Vector array) {
+    return IntStream.range(0, array.size)
+        .mapToObj(i -> quote(TextFormat.format(element, array, i)))
+        .collect(Collectors.joining(",", "{", "}"));
+  }
+
+  private static String quote(@Nullable String value) {
+    if (value == null) {
+      return "NULL";
+    }
+    boolean plain =
+        !value.isEmpty()
+            && !value.equalsIgnoreCase("null")
+            && value.chars().noneMatch(c -> "{},\"\\ \t\n\r\f\013".indexOf(c) >= 0);
+    return plain ? value : '"' + value.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+  }
+}

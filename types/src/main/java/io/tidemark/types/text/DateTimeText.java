@@ -1,0 +1,184 @@
+package io.tidemark.types.text;
+
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Decimals;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Timestamps;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Dates and timestamps as text. */
+final class DateTimeText {
+  private static final Pattern GENERAL =
+      Pattern.compile(
+          """
+          (?ix) (?: (?<year>\\d{4,7}) [-/] (?<month>\\d\\d?) [-/] (?<day>\\d\\d?) | (?<packed>\\d{8}) )
+          (?: (?:T|\\s+) (?<hour>\\d\\d?) : (?<minute>\\d\\d?)
+              (?: : (?<second>\\d\\d?) (?<fraction>\\.\\d*)? )? (?: \\s* (?<half>[AP]M) \\b )? )?
+          (?<era1> \\s+ (?:BC|AD) \\b )?
+          (?: \\s* (?<sign>[+-]) (?<zoneHour>\\d\\d??) (?: :? (?<zoneMinute>\\d\\d) (?: : (?<zoneSecond>\\d\\d) )? )?
+            | \\s* (?<zone> Z | UTC | GMT | [A-Z]+/[A-Z_/-]+ ) )?
+          (?<era2> \\s+ (?:BC|AD) )?
+          """);
+  private static final Set<String> SPECIAL_VALUES =
+      Set.of("infinity", "+infinity", "-infinity", "now", "today", "tomorrow", "yesterday");
+  private static final int MAX_TEXT_BYTES = 40;
+
+  /** A local day and time, and how far its zone is ahead of UTC. */
+  private record Reading(long day, long micros, long offsetMicros) {}
+
+  private DateTimeText() {}
+
+  static long parseDate(String text) {
+    return Timestamps.date(read(SqlType.DATE, text).day());
+  }
+
+  static long parseTimestamp(SqlType type, byte[] utf8, int from, int to) {
+    boolean zoned = type.kind() == SqlType.Kind.TIMESTAMPTZ;
+    long micros = IsoTimestamps.parse(utf8, from, to, zoned);
+    if (micros != IsoTimestamps.OTHER_FORM) {
+      return micros;
+    }
+    Reading reading = read(type, TextFormat.string(utf8, from, to));
+    return Timestamps.timestamp(
+        reading.day(), reading.micros() - (zoned ? reading.offsetMicros() : 0));
+  }
+
+  private static Reading read(SqlType type, String text) {
+    String word = text.trim().toLowerCase(Locale.ROOT);
+    if (word.equals("epoch")) {
+      return new Reading(0, 0, 0);
+    }
+    if (SPECIAL_VALUES.contains(word)) {
+      throw SqlException.unsupported("the date or time '" + word + "'");
+    }
+    Matcher parts = GENERAL.matcher(text.trim());
+    if (!parts.matches()) {
+      throw TextFormat.invalid(SqlState.INVALID_DATETIME_FORMAT, type, text);
+    }
+    try {
+      LocalDate date = date(parts);
+      long micros = time(parts);
+      return new Reading(
+          date.toEpochDay(),
+          micros,
+          offsetSeconds(parts, date, micros) * Timestamps.MICROS_PER_SECOND);
+    } catch (DateTimeException outOfRange) {
+      throw new SqlException(
+          SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"" + text + "\"");
+    }
+  }
+
+  private static LocalDate date(Matcher parts) {
+    int packed = number(parts, "packed");
+    int year = number(parts, "year") + packed / 10_000;
+    if (year == 0) {
+      throw new DateTimeException("there is no year 0");
+    }
+    boolean beforeChrist =
+        (parts.group("era1") + parts.group("era2")).toUpperCase(Locale.ROOT).contains("BC");
+    return LocalDate.of(
+        beforeChrist ? 1 - year : year,
+        number(parts, "month") + packed / 100 % 100,
+        number(parts, "day") + packed % 100);
+  }
+
+  private static long time(Matcher parts) {
+    int hour = number(parts, "hour");
+    int minute = number(parts, "minute");
+    int second = number(parts, "second");
+    String half = parts.group("half");
+    if (minute > 59 || second > 60 || (half != null && hour > 12)) {
+      throw new DateTimeException("no such time");
+    }
+    if (half != null) {
+      hour = hour % 12 + (half.equalsIgnoreCase("pm") ? 12 : 0);
+    }
+    String fraction = parts.group("fraction");
+    long micros =
+        ((hour * 60L + minute) * 60 + second) * Timestamps.MICROS_PER_SECOND
+            + (fraction == null ? 0 : (long) Math.rint(Double.parseDouble(fraction + "0") * 1e6));
+    if (micros > Timestamps.MICROS_PER_DAY) {
+      throw new DateTimeException("no such time");
+    }
+    return micros;
+  }
+
+  private static long offsetSeconds(Matcher parts, LocalDate date, long micros) {
+    String zone = parts.group("zone");
+    if (zone != null && zone.contains("/")) {
+      String known =
+          ZoneId.getAvailableZoneIds().stream()
+              .filter(zone::equalsIgnoreCase)
+              .findAny()
+              .orElseThrow(() ->
+                  new SqlException(
+                      SqlState.INVALID_PARAMETER_VALUE,
+                      "time zone \"" + zone + "\" not recognized"));
+      var local = date.atStartOfDay().plusNanos(micros * 1000);
+      var zoned = local.atZone(ZoneId.of(known)).withLaterOffsetAtOverlap();
+      return local.toEpochSecond(ZoneOffset.UTC) - zoned.toEpochSecond();
+    }
+    int hours = number(parts, "zoneHour");
+    int minutes = number(parts, "zoneMinute");
+    int seconds = number(parts, "zoneSecond");
+    if (hours > IsoTimestamps.MAX_OFFSET_HOURS || minutes > 59 || seconds > 59) {
+      throw new SqlException(
+          SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
+          "time zone displacement out of range: \"" + parts.group() + "\"");
+    }
+    return ((hours * 60L + minutes) * 60 + seconds) * ("-".equals(parts.group("sign")) ? -1 : 1);
+  }
+
+  private static int number(Matcher parts, String group) {
+    String digits = parts.group(group);
+    return digits == null ? 0 : Integer.parseInt(digits);
+  }
+
+  static void format(SqlType type, long value, BytesVector into) {
+    boolean hasTime = type.kind() != SqlType.Kind.DATE;
+    LocalDate date = LocalDate.ofEpochDay(hasTime ? Timestamps.dayOf(value) : value);
+    StringBuilder text = new StringBuilder(MAX_TEXT_BYTES);
+    pad(text, date.getYear() > 0 ? date.getYear() : 1 - date.getYear(), 4).append('-');
+    pad(text, date.getMonthValue(), 2).append('-');
+    pad(text, date.getDayOfMonth(), 2);
+    if (hasTime) {
+      appendTime(text.append(' '), Timestamps.microsOfDay(value));
+    }
+    text.append(type.kind() == SqlType.Kind.TIMESTAMPTZ ? "+00" : "")
+        .append(date.getYear() > 0 ? "" : " BC");
+    into.add(text.toString());
+  }
+
+  /**
+   * Appends hours, minutes and seconds without a sign, and without trailing zeros in the fraction.
+   */
+  static void appendTime(StringBuilder text, long micros) {
+    pad(text, Math.abs(micros / Timestamps.MICROS_PER_HOUR), 2).append(':');
+    pad(text, Math.abs(micros / Timestamps.MICROS_PER_MINUTE % 60), 2).append(':');
+    pad(text, Math.abs(micros / Timestamps.MICROS_PER_SECOND % 60), 2);
+    long fraction = Math.abs(micros % Timestamps.MICROS_PER_SECOND);
+    if (fraction != 0) {
+      int digits = 6;
+      for (; fraction % 10 == 0; digits--) {
+        fraction /= 10;
+      }
+      pad(text.append('.'), fraction, digits);
+    }
+  }
+
+  private static StringBuilder pad(StringBuilder text, long value, int width) {
+    for (int digits = width - 1; digits > 0 && value < Decimals.powerOfTen(digits); digits--) {
+      text.append('0');
+    }
+    return text.append(value);
+  }
+}

@@ -1,0 +1,132 @@
+package io.tidemark.types.text;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.DecimalVector;
+import io.tidemark.types.DoubleVector;
+import io.tidemark.types.Interval;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.ObjectVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes values of every type as PostgreSQL does, in the time zone UTC. */
+public final class TextFormat {
+  private TextFormat() {}
+
+  /**
+   * Appends one value, rounded to the type's scale and checked against its precision or length.
+   * Integers, numerics of up to 18 digits and ISO 8601 timestamps allocate nothing.
+   *
+   * @throws SqlException if the text is no such value. Nothing is appended then.
+   */
+  public static void parse(SqlType type, byte[] utf8, int offset, int length, Vector into) {
+    int end = offset + length;
+    switch (type.kind()) {
+      case SMALLINT, INTEGER, BIGINT ->
+          ((LongVector) into).add(NumberText.parseInteger(type, utf8, offset, end));
+      case NUMERIC -> NumberText.parseNumeric(type, utf8, offset, end, (DecimalVector) into);
+      case TEXT, VARCHAR, UNKNOWN ->
+          ((BytesVector) into).add(utf8, offset, Utf8.checkedLength(type, utf8, offset, end));
+      case TIMESTAMP, TIMESTAMPTZ ->
+          ((LongVector) into).add(DateTimeText.parseTimestamp(type, utf8, offset, end));
+      case UUID -> BinaryText.parseUuid(utf8, offset, end, (BytesVector) into);
+      case BYTEA -> BinaryText.parseBytea(utf8, offset, end, (BytesVector) into);
+      case BOOLEAN -> ((LongVector) into).add(parseBoolean(string(utf8, offset, end)) ? 1 : 0);
+      case REAL, DOUBLE ->
+          ((DoubleVector) into).add(NumberText.parseFloat(type, string(utf8, offset, end)));
+      case DATE -> ((LongVector) into).add(DateTimeText.parseDate(string(utf8, offset, end)));
+      case INTERVAL -> ((ObjectVector) into).add(IntervalText.parse(string(utf8, offset, end)));
+      case ARRAY ->
+          ((ObjectVector) into)
+              .add(ArrayText.parse(requireNonNull(type.element()), string(utf8, offset, end)));
+    }
+  }
+
+  /** Appends one value, or NULL for null. */
+  public static void parse(SqlType type, @Nullable String text, Vector into) {
+    if (text == null) {
+      into.addNull();
+    } else {
+      byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
+      parse(type, utf8, 0, utf8.length, into);
+    }
+  }
+
+  /** Returns a new vector that holds the one value, or NULL for null. */
+  public static Vector parse(SqlType type, @Nullable String text) {
+    Vector vector = Vector.of(type);
+    parse(type, text, vector);
+    return vector;
+  }
+
+  /** Appends the text of one value as a new row, which is NULL for NULL. */
+  public static void format(SqlType type, Vector vector, int row, BytesVector into) {
+    if (vector.nulls[row]) {
+      into.addNull();
+      return;
+    }
+    switch (type.kind()) {
+      case SMALLINT, INTEGER, BIGINT -> NumberText.format(longAt(vector, row), 0, into);
+      case NUMERIC -> NumberText.format((DecimalVector) vector, row, into);
+      case TEXT, VARCHAR, UNKNOWN -> into.addFrom(vector, row);
+      case BOOLEAN -> into.add(longAt(vector, row) != 0 ? "t" : "f");
+      case REAL, DOUBLE ->
+          into.add(NumberText.formatFloat(type, ((DoubleVector) vector).values[row]));
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.format(type, longAt(vector, row), into);
+      case UUID -> into.add(BinaryText.formatUuid(((BytesVector) vector).bytes(row)));
+      case BYTEA -> into.add(BinaryText.formatBytea(((BytesVector) vector).bytes(row)));
+      case INTERVAL ->
+          into.add(IntervalText.format((Interval) ((ObjectVector) vector).values[row]));
+      case ARRAY ->
+          into.add(
+              ArrayText.format(
+                  requireNonNull(type.element()), (Vector) ((ObjectVector) vector).values[row]));
+    }
+  }
+
+  /** Returns the text of one value, or null for NULL. */
+  public static @Nullable String format(SqlType type, Vector vector, int row) {
+    BytesVector text = new BytesVector();
+    format(type, vector, row, text);
+    return text.isNull(0) ? null : text.text(0);
+  }
+
+  /** Returns a row as PostgreSQL's error details show one: {@code (7, lamp, null)}. */
+  public static String formatRow(List<SqlType> types, Vector[] columns, int row) {
+    return IntStream.range(0, types.size())
+        .mapToObj(i -> String.valueOf(format(types.get(i), columns[i], row)))
+        .collect(Collectors.joining(", ", "(", ")"));
+  }
+
+  private static boolean parseBoolean(String text) {
+    return switch (text.trim().toLowerCase(Locale.ROOT)) {
+      case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> true;
+      case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> false;
+      default -> throw invalid(SqlState.INVALID_TEXT_REPRESENTATION, SqlType.BOOLEAN, text);
+    };
+  }
+
+  private static long longAt(Vector vector, int row) {
+    return ((LongVector) vector).values[row];
+  }
+
+  static String string(byte[] utf8, int from, int to) {
+    return new String(utf8, from, to - from, StandardCharsets.UTF_8);
+  }
+
+  static SqlException invalid(SqlState state, SqlType type, String text) {
+    return new SqlException(
+        state, "invalid input syntax for type %s: \"%s\"".formatted(TypeNames.of(type), text));
+  }
+}
