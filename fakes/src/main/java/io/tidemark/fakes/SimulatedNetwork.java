@@ -1,0 +1,130 @@
+package io.tidemark.fakes;
+
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Codec;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * Carries messages between simulated nodes, through {@link Codec}. At first it loses nothing, takes
+ * up to a millisecond, and keeps the order of each channel between two nodes.
+ */
+public final class SimulatedNetwork {
+  /** A message on its way. */
+  public record Envelope(NodeId from, NodeId to, Channel channel, Object message) {}
+
+  private record Link(NodeId from, NodeId to) {}
+
+  private record Connection(Link link, Channel channel) {}
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final Map<NodeId, SimulatedNode> nodes;
+  private final Set<Link> cuts = new HashSet<>();
+  private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
+  private Predicate<Envelope> dropped = envelope -> false;
+  private long minDelayNanos = 50_000;
+  private long maxDelayNanos = 1_000_000;
+  private double lossRate;
+  private double lateRate;
+  private long maxLateNanos;
+  private boolean requiresIntroductions;
+
+  SimulatedNetwork(Scheduler scheduler, RandomGenerator random, Map<NodeId, SimulatedNode> nodes) {
+    this.scheduler = scheduler;
+    this.random = random;
+    this.nodes = nodes;
+  }
+
+  public void setDelay(Duration min, Duration max) {
+    minDelayNanos = min.toNanos();
+    maxDelayNanos = max.toNanos();
+  }
+
+  /** Loses this fraction of the messages. */
+  public void setLoss(double rate) {
+    lossRate = rate;
+  }
+
+  /** Holds this fraction of the messages back for up to {@code maxLate}, while others pass them. */
+  public void setReordering(double rate, Duration maxLate) {
+    lateRate = rate;
+    maxLateNanos = maxLate.toNanos();
+  }
+
+  /** Shows the filter each message as it is sent, and loses those it accepts. Replaces the last. */
+  public void dropIf(Predicate<Envelope> filter) {
+    dropped = filter;
+  }
+
+  /** Loses what one node sends to another, messages under way included, but not the reverse. */
+  public void cut(NodeId from, NodeId to) {
+    cuts.add(new Link(from, to));
+  }
+
+  /** Cuts these nodes off from all others, both ways. */
+  public void isolate(Collection<NodeId> side) {
+    for (NodeId inside : side) {
+      for (NodeId outside : nodes.keySet()) {
+        if (!side.contains(outside)) {
+          cut(inside, outside);
+          cut(outside, inside);
+        }
+      }
+    }
+  }
+
+  /** Ends all cuts, loss, reordering and filtering. */
+  public void heal() {
+    cuts.clear();
+    dropped = envelope -> false;
+    lossRate = 0;
+    lateRate = 0;
+  }
+
+  /**
+   * Lets a process reach only nodes that it was introduced to or heard from, as a real one does.
+   */
+  public void requireIntroductions() {
+    requiresIntroductions = true;
+  }
+
+  boolean requiresIntroductions() {
+    return requiresIntroductions;
+  }
+
+  void carry(Envelope envelope) {
+    var link = new Link(envelope.from, envelope.to);
+    Channel channel = envelope.channel;
+    byte[] bytes = Codec.encode(envelope.message);
+    if (dropped.test(envelope) || cuts.contains(link) || random.nextDouble() < lossRate) {
+      return;
+    }
+    scheduler.after(
+        nextDelayNanos(new Connection(link, channel)), () -> arrive(link, channel, bytes));
+  }
+
+  private long nextDelayNanos(Connection connection) {
+    long delay = random.nextLong(minDelayNanos, maxDelayNanos + 1);
+    if (random.nextDouble() < lateRate) {
+      return delay + random.nextLong(maxLateNanos + 1);
+    }
+    long now = scheduler.nowNanos();
+    return lastArrivalNanos.merge(connection, now + delay, Math::max) - now;
+  }
+
+  private void arrive(Link link, Channel channel, byte[] bytes) {
+    SimulatedNode node = nodes.get(link.to);
+    SimulatedProcess process = node == null ? null : node.process();
+    if (process != null && !cuts.contains(link)) {
+      process.network().receive(link.from, channel, bytes);
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package io.tidemark.fakes;
+
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Disk;
+import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Platform;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** One run of a node's program. Once it has ended, nothing that it does has any effect. */
+final class SimulatedProcess implements Platform, Clock {
+  private final SimulatedNode node;
+  private final Simulation simulation;
+  private final SplittableRandom random;
+  private final Endpoint endpoint;
+  private final Disk disk;
+  private final long nanosAtOrigin;
+  private final List<Runnable> dueOnResume = new ArrayList<>();
+  private boolean paused;
+  private boolean ended;
+
+  SimulatedProcess(SimulatedNode node, Simulation simulation, SplittableRandom random) {
+    this.node = node;
+    this.simulation = simulation;
+    this.random = random;
+    endpoint = new Endpoint(node.id(), this, simulation.network());
+    disk = node.disk().usableWhile(() -> !ended);
+    // Like System.nanoTime, it may be negative, and means nothing to another process.
+    nanosAtOrigin = random.nextLong(-1L << 50, 1L << 50);
+  }
+
+  @Override
+  public Clock clock() {
+    return this;
+  }
+
+  @Override
+  public long nanos() {
+    return nanosAtOrigin + simulation.scheduler().nowNanos();
+  }
+
+  @Override
+  public long wallMillis() {
+    return node.wallMillis();
+  }
+
+  @Override
+  public Endpoint network() {
+    return endpoint;
+  }
+
+  @Override
+  public Disk disk() {
+    return disk;
+  }
+
+  @Override
+  public Loop newLoop(String name) {
+    return new SimulatedLoop(this, () -> random.nextLong(node.maxTaskDelayNanos(name) + 1));
+  }
+
+  @Override
+  public Loop newBulkLoop(String name) {
+    return newLoop(name);
+  }
+
+  @Override
+  public RandomGenerator newRandom() {
+    return random.split();
+  }
+
+  @Override
+  public void halt(Throwable cause) {
+    if (!ended) {
+      simulation.recordHalt(node.id(), cause);
+      node.kill();
+    }
+  }
+
+  /** Runs the action as part of this process, after the delay and any pause. */
+  void after(long delayNanos, Runnable action) {
+    if (!ended) {
+      simulation.scheduler().after(delayNanos, () -> run(action));
+    }
+  }
+
+  void run(Runnable action) {
+    if (ended) {
+      return;
+    }
+    if (paused) {
+      dueOnResume.add(action);
+      return;
+    }
+    try {
+      action.run();
+    } catch (RuntimeException | StackOverflowError e) {
+      halt(e);
+    }
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  void resume() {
+    paused = false;
+    dueOnResume.forEach(action -> after(0, action));
+    dueOnResume.clear();
+  }
+
+  void end() {
+    ended = true;
+  }
+}

@@ -1,0 +1,86 @@
+package io.tidemark.runtime;
+
+import java.io.OutputStream;
+import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamWriteConstraints;
+import tools.jackson.core.util.JsonRecyclerPools;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.dataformat.cbor.CBORFactory;
+import tools.jackson.dataformat.cbor.CBORMapper;
+
+/**
+ * Turns records into CBOR and back. Only a record's components are written. A sealed interface
+ * needs {@code @JsonTypeInfo(use = SIMPLE_NAME)}. Sets and maps keep their order.
+ */
+public final class Codec {
+  private static final int MAX_DEPTH = 100_000;
+
+  private static final CBORMapper MAPPER =
+      CBORMapper.builder(factory())
+          .addModule(new CodecModule())
+          .accessorNaming(new ComponentsOnly())
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .build();
+
+  private Codec() {}
+
+  public static byte[] encode(Object value) {
+    return MAPPER.writeValueAsBytes(value);
+  }
+
+  /**
+   * Writes the value, except for its large byte arrays, which are added to {@code attachments} as
+   * they are, so that they need not be copied.
+   */
+  public static void encode(Object value, OutputStream out, List<byte[]> attachments) {
+    MAPPER
+        .writer()
+        .withAttribute(Attachments.class, new Attachments(attachments))
+        .writeValue(out, value);
+  }
+
+  /**
+   * Reads what {@link #encode(Object)} wrote.
+   *
+   * @throws IllegalArgumentException if the bytes are not a value of the type
+   */
+  public static <T> T decode(byte[] bytes, Class<T> type) {
+    return decode(bytes, List.of(), type);
+  }
+
+  /** Reads a value whose large byte arrays were set aside. They are not copied. */
+  public static <T> T decode(byte[] bytes, List<byte[]> attachments, Class<T> type) {
+    try {
+      T value =
+          attachments.isEmpty()
+              ? MAPPER.readValue(bytes, type)
+              : MAPPER
+                  .readerFor(type)
+                  .withAttribute(Attachments.class, new Attachments(attachments))
+                  .readValue(bytes);
+      if (value == null) {
+        throw new IllegalArgumentException("null is not a " + type.getSimpleName());
+      }
+      return value;
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(
+          "not a " + type.getSimpleName() + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static CBORFactory factory() {
+    return CBORFactory.builder()
+        .recyclerPool(JsonRecyclerPools.threadLocalPool())
+        .streamReadConstraints(
+            StreamReadConstraints.builder()
+                .maxNestingDepth(MAX_DEPTH)
+                .maxStringLength(Integer.MAX_VALUE)
+                .maxNameLength(Integer.MAX_VALUE)
+                .maxNumberLength(Integer.MAX_VALUE)
+                .build())
+        .streamWriteConstraints(StreamWriteConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
+        .build();
+  }
+}

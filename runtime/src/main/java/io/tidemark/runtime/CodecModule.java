@@ -1,0 +1,63 @@
+package io.tidemark.runtime;
+
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.KeyDeserializer;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.ser.std.ToStringSerializer;
+
+/** What {@link Codec} does differently from Jackson's defaults. */
+final class CodecModule extends SimpleModule {
+  CodecModule() {
+    addSerializer(byte[].class, new Attachments.Writer());
+    addDeserializer(byte[].class, new Attachments.Reader());
+    addSerializer(BitSet.class, writer((bits, out) -> out.writeBinary(bits.toByteArray())));
+    addDeserializer(BitSet.class, reader(in -> BitSet.valueOf(in.getBinaryValue())));
+    addSerializer(NodeId.class, ToStringSerializer.instance);
+    addDeserializer(NodeId.class, reader(in -> new NodeId(in.getString())));
+    addKeyDeserializer(NodeId.class, keyReader(NodeId::new));
+    addSerializer(RelationId.class, writer((id, out) -> out.writeNumber(id.value())));
+    addDeserializer(RelationId.class, reader(in -> new RelationId(in.getIntValue())));
+    addKeyDeserializer(RelationId.class, keyReader(key -> new RelationId(Integer.parseInt(key))));
+    // A HashSet of enums would iterate differently in each run of a seeded simulation.
+    addAbstractTypeMapping(Set.class, LinkedHashSet.class);
+  }
+
+  private static <T> ValueSerializer<T> writer(BiConsumer<T, JsonGenerator> write) {
+    return new ValueSerializer<>() {
+      @Override
+      public void serialize(T value, JsonGenerator out, SerializationContext context) {
+        write.accept(value, out);
+      }
+    };
+  }
+
+  private static <T> ValueDeserializer<T> reader(Function<JsonParser, T> read) {
+    return new ValueDeserializer<>() {
+      @Override
+      public T deserialize(JsonParser in, DeserializationContext context) {
+        return read.apply(in);
+      }
+    };
+  }
+
+  private static KeyDeserializer keyReader(Function<String, Object> read) {
+    return new KeyDeserializer() {
+      @Override
+      public Object deserializeKey(String key, DeserializationContext context) {
+        return read.apply(key);
+      }
+    };
+  }
+}

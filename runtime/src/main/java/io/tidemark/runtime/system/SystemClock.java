@@ -1,0 +1,16 @@
+package io.tidemark.runtime.system;
+
+import io.tidemark.runtime.Clock;
+
+/** The operating system's clocks. */
+public final class SystemClock implements Clock {
+  @Override
+  public long nanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+}

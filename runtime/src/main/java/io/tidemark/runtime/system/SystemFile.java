@@ -1,0 +1,80 @@
+package io.tidemark.runtime.system;
+
+import io.tidemark.runtime.Disk;
+import java.io.EOFException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** An open file of the file system. */
+final class SystemFile implements Disk.File {
+  /**
+   * The JDK copies heap bytes through a native buffer of the call's size, and keeps that buffer.
+   */
+  private static final int BYTES_PER_CALL = 1 << 20;
+
+  private final Path path;
+  private final FileChannel channel;
+
+  SystemFile(Path path, FileChannel channel) {
+    this.path = path;
+    this.channel = channel;
+  }
+
+  @Override
+  public long size() {
+    return Io.get("measure", path, channel::size);
+  }
+
+  @Override
+  public void append(ByteBuffer bytes) {
+    Io.run(
+        "write",
+        path,
+        () -> {
+          long position = channel.size();
+          while (bytes.hasRemaining()) {
+            int written = channel.write(nextPart(bytes), position);
+            bytes.position(bytes.position() + written);
+            position += written;
+          }
+        });
+  }
+
+  @Override
+  public void read(long position, ByteBuffer into) {
+    Io.run(
+        "read",
+        path,
+        () -> {
+          long next = position;
+          while (into.hasRemaining()) {
+            int read = channel.read(nextPart(into), next);
+            if (read < 0) {
+              throw new EOFException("the file ends before byte " + (next + into.remaining()));
+            }
+            into.position(into.position() + read);
+            next += read;
+          }
+        });
+  }
+
+  @Override
+  public void truncate(long size) {
+    Io.run("truncate", path, () -> channel.truncate(size));
+  }
+
+  @Override
+  public void sync() {
+    Io.run("sync", path, () -> channel.force(false));
+  }
+
+  @Override
+  public void close() {
+    Io.run("close", path, channel::close);
+  }
+
+  private static ByteBuffer nextPart(ByteBuffer buffer) {
+    return buffer.slice(buffer.position(), Math.min(buffer.remaining(), BYTES_PER_CALL));
+  }
+}

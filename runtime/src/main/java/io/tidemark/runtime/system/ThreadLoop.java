@@ -1,0 +1,106 @@
+package io.tidemark.runtime.system;
+
+import io.tidemark.runtime.Loop;
+import java.time.Duration;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** A loop on a thread of its own. Adding a task takes no lock. */
+public final class ThreadLoop implements Loop, AutoCloseable {
+  /** Deep plans are walked by recursion. Only the pages in use take memory. */
+  private static final long STACK_BYTES = 64L << 20;
+
+  private record Timer(long dueNanos, long order, Runnable task) implements Comparable<Timer> {
+    @Override
+    public int compareTo(Timer other) {
+      return Long.signum(
+          dueNanos == other.dueNanos ? order - other.order : dueNanos - other.dueNanos);
+    }
+  }
+
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final PriorityQueue<Timer> timers = new PriorityQueue<>();
+  private final Consumer<Throwable> onFailure;
+  private final Thread thread;
+  private long timersAdded;
+  private volatile boolean idle;
+  private volatile boolean closed;
+
+  /** Starts the thread. The first task that throws ends it and is reported to {@code onFailure}. */
+  public ThreadLoop(String name, Consumer<Throwable> onFailure) {
+    this.onFailure = onFailure;
+    thread = Thread.ofPlatform().name(name).daemon().stackSize(STACK_BYTES).unstarted(this::run);
+    thread.start();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (closed) {
+      return;
+    }
+    tasks.add(task);
+    if (idle) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  @Override
+  public void schedule(Duration delay, Runnable task) {
+    long dueNanos = System.nanoTime() + delay.toNanos();
+    execute(() -> timers.add(new Timer(dueNanos, timersAdded++, task)));
+  }
+
+  /** Drops the waiting tasks, and waits for the running one unless that is the caller. */
+  @Override
+  public void close() {
+    closed = true;
+    LockSupport.unpark(thread);
+    if (!Thread.currentThread().equals(thread)) {
+      try {
+        thread.join();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  private void run() {
+    try {
+      while (!closed) {
+        long nanosToNextTimer = queueDueTimers();
+        Runnable task = tasks.poll();
+        if (task == null) {
+          sleep(nanosToNextTimer);
+        } else {
+          task.run();
+        }
+      }
+    } catch (Throwable failure) {
+      closed = true;
+      onFailure.accept(failure);
+    }
+  }
+
+  /** Timers go behind waiting tasks, so that a timeout never passes the message that averts it. */
+  private long queueDueTimers() {
+    for (Timer next = timers.peek(); next != null; next = timers.peek()) {
+      long remaining = next.dueNanos - System.nanoTime();
+      if (remaining > 0) {
+        return remaining;
+      }
+      tasks.add(timers.remove().task);
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private void sleep(long nanos) {
+    idle = true;
+    if (tasks.isEmpty()) {
+      LockSupport.parkNanos(nanos);
+    }
+    idle = false;
+  }
+}

@@ -1,0 +1,129 @@
+package io.tidemark.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Stamp;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class CodecTest {
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface Tree {
+    sealed interface Inner extends Tree {}
+
+    record Leaf() implements Tree {}
+
+    record Branch(Tree child, boolean isLeft) implements Inner {
+      public boolean isEmpty() {
+        return false;
+      }
+
+      public int getDepth() {
+        return 1;
+      }
+    }
+  }
+
+  record Everything(
+      Map<NodeId, BitSet> shards,
+      SortedMap<RelationId, long[]> offsets,
+      Map<Integer, Stamp> stamps,
+      Set<NodeId> nodes,
+      RelationId id,
+      int[] ints,
+      double[] doubles,
+      byte[][] blobs,
+      Optional<String> absent,
+      Duration timeout,
+      SqlType type,
+      Channel channel,
+      List<Tree> trees) {}
+
+  record Payload(byte[] small, byte[] large) {}
+
+  @Test
+  void keepsIdsBitSetsAndArrays() {
+    var value =
+        new Everything(
+            Map.of(new NodeId("a"), BitSet.valueOf(new long[] {5, 0, -1})),
+            new TreeMap<>(Map.of(new RelationId(7), new long[] {Long.MIN_VALUE, 3})),
+            Map.of(3, new Stamp(1, 2)),
+            Set.of(new NodeId("b")),
+            new RelationId(9),
+            new int[] {-1},
+            new double[] {0.1, -0.0},
+            new byte[][] {{1}, null, {}},
+            Optional.empty(),
+            Duration.ofNanos(1_000_000_001),
+            SqlType.arrayOf(SqlType.TEXT),
+            Channel.DATA,
+            List.of(new Tree.Leaf()));
+
+    assertThat(Codec.decode(Codec.encode(value), Everything.class))
+        .usingRecursiveComparison()
+        .isEqualTo(value);
+  }
+
+  @Test
+  void writesOnlyTheComponentsOfADeepTree() {
+    Tree tree = new Tree.Leaf();
+    for (int depth = 0; depth < 600; depth++) {
+      tree = new Tree.Branch(tree, true);
+    }
+    byte[] bytes = Codec.encode(tree);
+
+    Tree decoded = Codec.decode(bytes, Tree.class);
+
+    assertThat(((Tree.Branch) decoded).isLeft()).isTrue();
+    assertThat(new String(bytes, StandardCharsets.ISO_8859_1)).doesNotContain("empty", "depth");
+    assertThat(Codec.encode(decoded)).isEqualTo(bytes);
+  }
+
+  @Test
+  void carriesTensOfMegabytes() {
+    byte[] large = new byte[40 << 20];
+    new Random(1).nextBytes(large);
+
+    Payload decoded = Codec.decode(Codec.encode(new Payload(new byte[0], large)), Payload.class);
+
+    assertThat(Arrays.equals(decoded.large(), large)).isTrue();
+  }
+
+  @Test
+  void setsLargeArraysAsideWithoutCopying() {
+    var payload = new Payload(new byte[] {1, 2}, new byte[100_000]);
+    var out = new ByteArrayOutputStream();
+    List<byte[]> attachments = new ArrayList<>();
+
+    Codec.encode(payload, out, attachments);
+    Payload decoded = Codec.decode(out.toByteArray(), attachments, Payload.class);
+
+    assertThat(out.size()).isLessThan(50);
+    assertThat(decoded.small()).containsExactly(1, 2);
+    assertThat(decoded.large()).isSameAs(payload.large());
+  }
+
+  @Test
+  void refusesBytesOfAnotherType() {
+    assertThatThrownBy(() -> Codec.decode(Codec.encode(new Stamp(1, 2)), Tree.class))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageStartingWith("not a Tree");
+  }
+}
