@@ -1,0 +1,23 @@
+package io.tidemark.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.plan.Statement;
+
+/** What a gateway asks of the coordinators. Each names the result of its {@link Outcome.Done}. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Command {
+  /** Changes the catalog. The result is the catalog version that has the change. */
+  record Define(Statement.Ddl ddl) implements Command {}
+
+  /** Pins an epoch. The result is that epoch. */
+  record Pin(long epoch) implements Command {}
+
+  /** Gives a pin back. The result is the first epoch announced without it, or 0 if it had none. */
+  record Release(long epoch) implements Command {}
+
+  /** Looks a pinned epoch up. The result is a {@link ToGateway.Update} with its catalog. */
+  record FindPinned(long epoch) implements Command {}
+
+  /** Asks the leader for the {@link ClusterReport}. This alone is not logged. */
+  record Report() implements Command {}
+}

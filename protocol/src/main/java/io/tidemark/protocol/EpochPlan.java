@@ -1,0 +1,38 @@
+package io.tidemark.protocol;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.Stamp;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What workers do in one epoch.
+ *
+ * @param catalog the definitions, or null if they are those of the epoch before
+ * @param eventBudget how many events each lane may read at most
+ */
+public record EpochPlan(
+    Stamp stamp, @Nullable Catalog catalog, int eventBudget, List<Feed> feeds, List<Load> loads) {
+  /**
+   * One source. Each member reads its share of the partitions.
+   *
+   * @param starts for each partition, the offset to go on from unless the reader is further
+   * @param reading false while the source is paused, has failed, or has no view
+   * @param horizonMillis events with later record times wait for a later epoch
+   * @param replays the new views that read this source
+   */
+  public record Feed(
+      RelationId source,
+      String identity,
+      long[] starts,
+      boolean reading,
+      long horizonMillis,
+      List<Replay> replays) {}
+
+  /** A new view reads a source for itself, from these offsets, until it meets the live reader. */
+  public record Replay(RelationId view, long[] starts) {}
+
+  /** A new view has loaded the shards below {@code from}, and now loads those below {@code to}. */
+  public record Load(RelationId view, int from, int to) {}
+}

@@ -1,0 +1,30 @@
+package io.tidemark.protocol;
+
+import io.tidemark.plan.ViewError;
+import io.tidemark.types.RelationId;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one worker did in an epoch that it has sealed.
+ *
+ * @param mostEvents the largest number of events that one of its lanes read
+ */
+public record EpochResult(
+    long epoch, List<Reading> readings, List<ViewError> errors, int mostEvents) {
+  /**
+   * Where one reader stood at the barrier.
+   *
+   * @param view the new view that it reads for, or null for the live reader
+   * @param offsets the next offset of each of its partitions
+   * @param oldestUnreadMillis as {@code SourceReader.Backlog} defines it
+   * @param failure why it has stopped for good
+   */
+  public record Reading(
+      RelationId source,
+      @Nullable RelationId view,
+      SortedMap<Integer, Long> offsets,
+      long oldestUnreadMillis,
+      @Nullable String failure) {}
+}

@@ -1,0 +1,26 @@
+package io.tidemark.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+
+/** How a request ended, or that it is still under way. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Outcome {
+  /** It took effect, with a result that depends on the request. */
+  record Done(byte[] result) implements Outcome {}
+
+  /** It had no effect. */
+  record Failed(SqlState state, String message) implements Outcome {
+    public static Failed of(SqlException cause) {
+      return new Failed(cause.state(), cause.getMessage());
+    }
+
+    public SqlException toException() {
+      return new SqlException(state, message);
+    }
+  }
+
+  /** It was accepted and takes long. */
+  record Pending() implements Outcome {}
+}

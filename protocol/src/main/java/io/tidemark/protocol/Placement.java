@@ -1,0 +1,50 @@
+package io.tidemark.protocol;
+
+import io.tidemark.types.NodeId;
+import io.tidemark.types.Stamp;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * Who does what, as the commit log has it.
+ *
+ * @param version rises with every change
+ * @param base the committed epoch from which this generation goes on
+ * @param members the processes that lead shards and read sources in this generation
+ * @param addresses where each worker listens
+ * @param minCopies how many copies of each shard a commit needs
+ */
+public record Placement(
+    long version,
+    long generation,
+    Stamp base,
+    Lineage lineage,
+    List<Member> members,
+    SortedMap<NodeId, String> addresses,
+    int minCopies,
+    List<ShardPlacement> shards) {
+  /** Before the cluster is first formed. */
+  public static final Placement NONE =
+      new Placement(
+          0, 0, Stamp.ORIGIN, Lineage.NONE, List.of(), Collections.emptySortedMap(), 1, List.of());
+
+  /**
+   * One life of a worker.
+   *
+   * @param incarnation is new whenever the worker may have lost anything, so that it cannot take up
+   *     a duty that was given to it on the strength of what it had before
+   */
+  public record Member(NodeId node, long incarnation) {}
+
+  /** Returns the last epoch of a copy with this head that no recovery so far has rolled back. */
+  public long survivingEpoch(Stamp head) {
+    return head.generation() >= generation
+        ? head.epoch()
+        : Math.min(head.epoch(), lineage.endOf(head.generation()));
+  }
+
+  public List<NodeId> memberNodes() {
+    return members.stream().map(Member::node).toList();
+  }
+}

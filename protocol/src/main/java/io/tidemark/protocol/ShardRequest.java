@@ -1,0 +1,15 @@
+package io.tidemark.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.types.Stamp;
+
+/** Messages from gateways to workers. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface ShardRequest {
+  /** Reads one shard at exactly one committed epoch. */
+  record Read(long id, Stamp stamp, int shard, boolean bulk, byte[] request)
+      implements ShardRequest {}
+
+  /** A transaction's writes, for the leader of the shard that holds users' tables. */
+  record Write(RequestId id, byte[] request) implements ShardRequest {}
+}

@@ -1,0 +1,20 @@
+package io.tidemark.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** Workers' answers to a {@link ShardRequest}. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface ShardResponse {
+  /** The result of a read. */
+  record Answer(long id, Outcome outcome) implements ShardResponse {}
+
+  /**
+   * This copy cannot answer at that epoch. Another may.
+   *
+   * @param collected whether that is because the epoch is no longer kept
+   */
+  record Miss(long id, boolean collected) implements ShardResponse {}
+
+  /** The outcome of a write, which is committed as of the epoch. */
+  record Written(RequestId id, long epoch, Outcome outcome) implements ShardResponse {}
+}

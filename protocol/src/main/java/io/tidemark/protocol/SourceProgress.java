@@ -1,0 +1,12 @@
+package io.tidemark.protocol;
+
+/**
+ * How far a source has been read.
+ *
+ * @param identity the log that the offsets belong to
+ * @param origins where each partition began when it was first seen
+ * @param offsets each partition's next offset
+ * @param completeMillis the tables hold all of the source's events with earlier record times
+ */
+public record SourceProgress(
+    String identity, long[] origins, long[] offsets, long completeMillis) {}

@@ -1,0 +1,90 @@
+package io.tidemark.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.Stamp;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/** Messages to coordinators. Statuses go to all of them, so a new leader has them at once. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface ToCoordinator {
+  /**
+   * A worker's heartbeat, which is also its report. Each one says all, so losing one loses nothing.
+   *
+   * @param sequence rises within an incarnation
+   * @param fault why the worker is out of service
+   * @param placementVersion the newest placement that it has
+   * @param durable what its disk holds
+   * @param work its part in the newest generation that it has rolled back to
+   */
+  record WorkerStatus(
+      long incarnation,
+      long sequence,
+      String address,
+      String machine,
+      @Nullable String fault,
+      long placementVersion,
+      List<Holding> durable,
+      Work work)
+      implements ToCoordinator {}
+
+  /** Copies that are on disk up to the same head. */
+  record Holding(Stamp head, BitSet shards) {}
+
+  /**
+   * A worker's progress within one generation.
+   *
+   * @param opened the newest epoch whose plan it has
+   * @param results of the epochs that it has sealed and not yet seen committed
+   * @param waitingFor the nodes whose rows or deltas it lacks for the next epoch to commit
+   * @param oldestUnreadMillis for each source, as {@code SourceReader.Backlog} defines it
+   * @param writesWaiting whether users' writes wait for the next barrier
+   */
+  record Work(
+      long generation,
+      long opened,
+      List<EpochResult> results,
+      List<NodeId> waitingFor,
+      SortedMap<RelationId, Long> oldestUnreadMillis,
+      boolean writesWaiting) {
+    public static Work idle(long generation, List<NodeId> waitingFor) {
+      return new Work(generation, 0, List.of(), waitingFor, Collections.emptySortedMap(), false);
+    }
+  }
+
+  /**
+   * A gateway's heartbeat, which renews its lease. Followers pass it on to their leader.
+   *
+   * @param floor short queries may be reading any epoch from this one on
+   * @param held the epochs that its transactions and long statements read
+   */
+  record GatewayStatus(
+      NodeId gateway,
+      long incarnation,
+      long sequence,
+      Knowledge knowledge,
+      long floor,
+      List<Long> held)
+      implements ToCoordinator {}
+
+  /** What a gateway has heard of, so that only what it lacks is sent. */
+  record Knowledge(long epoch, long catalogVersion, long placementVersion) {}
+
+  /**
+   * A coordinator's heartbeat.
+   *
+   * @param waitingFor what keeps it from voting, or null if it is caught up
+   */
+  record CoordinatorStatus(@Nullable String waitingFor) implements ToCoordinator {}
+
+  /** Asks for the highest epoch that the coordinator knows of, and tells it of the gateway's. */
+  record Confirm(long round, Knowledge knowledge) implements ToCoordinator {}
+
+  /** A command, which is sent again until its outcome arrives. */
+  record Submit(RequestId id, Command command) implements ToCoordinator {}
+}

@@ -1,0 +1,28 @@
+package io.tidemark.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.plan.Catalog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Messages from coordinators to gateways. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface ToGateway {
+  /**
+   * A committed epoch. The catalog and the placement are left out if the gateway has them.
+   *
+   * @param pinned the epochs that users have pinned
+   */
+  record Update(
+      CommittedEpoch epoch,
+      List<Long> pinned,
+      @Nullable Catalog catalog,
+      @Nullable Placement placement)
+      implements ToGateway {}
+
+  /** Answers {@link ToCoordinator.Confirm}, with an update if the gateway is behind. */
+  record Confirmed(long round, long highestEpoch, @Nullable Update update) implements ToGateway {}
+
+  /** Answers {@link ToCoordinator.Submit}. */
+  record Settled(RequestId id, Outcome outcome) implements ToGateway {}
+}

@@ -1,0 +1,35 @@
+package io.tidemark.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.Stamp;
+import java.util.SortedSet;
+
+/** Messages from the leading coordinator to workers. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface ToWorker {
+  /** A placement that is in the log. */
+  record Assign(Placement placement) implements ToWorker {}
+
+  /**
+   * Ends the open epoch, unless this is a generation's first barrier, and opens the next.
+   *
+   * @param timeMicros the timestamp of the epoch that ends
+   */
+  record Barrier(long timeMicros, EpochPlan next) implements ToWorker {}
+
+  /**
+   * The latest commit, and what must stay readable.
+   *
+   * @param generation the current one, which may be later than the commit's
+   * @param relations those with ids below {@code nextRelation} that some readable epoch has
+   */
+  record Committed(
+      long generation,
+      Stamp stamp,
+      long floor,
+      long[] pins,
+      int nextRelation,
+      SortedSet<RelationId> relations)
+      implements ToWorker {}
+}

@@ -1,0 +1,34 @@
+package io.tidemark.server.node;
+
+import io.tidemark.protocol.Role;
+import io.tidemark.types.NodeId;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.SortedMap;
+
+/**
+ * How one node runs.
+ *
+ * @param listen the {@code host:port} for traffic between nodes
+ * @param advertise the {@code host:port} at which other nodes reach it
+ * @param coordinators every coordinator's advertised address
+ * @param machine copies of a shard go on different machines where there are enough
+ * @param lanes how many threads run the dataflow
+ * @param shards how many shards a new cluster gets
+ * @param workers how many workers a new cluster waits for
+ */
+public record NodeConfig(
+    NodeId name,
+    String clusterId,
+    Set<Role> roles,
+    Path dataDir,
+    String listen,
+    String advertise,
+    InetSocketAddress sqlAddress,
+    SortedMap<NodeId, String> coordinators,
+    String machine,
+    int lanes,
+    long memoryBytes,
+    int shards,
+    int workers) {}
