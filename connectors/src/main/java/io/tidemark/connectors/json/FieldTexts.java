@@ -1,0 +1,42 @@
+package io.tidemark.connectors.json;
+
+import java.util.Arrays;
+
+/** Where the text of each column's value lies, for one event. */
+final class FieldTexts {
+  static final int NULL = -1;
+
+  byte[] bytes = new byte[0];
+
+  /** {@link #NULL} for a field that is missing or null. */
+  final int[] starts;
+
+  final int[] ends;
+
+  /** The last event in which each column's exact name occurred. */
+  private final long[] namedExactlyIn;
+
+  private long event;
+
+  FieldTexts(int columns) {
+    starts = new int[columns];
+    ends = new int[columns];
+    namedExactlyIn = new long[columns];
+  }
+
+  void clear() {
+    Arrays.fill(starts, NULL);
+    event++;
+  }
+
+  /** Of several fields for one column the last wins, but an exact name beats any other. */
+  void set(int column, boolean exactName, int start, int end) {
+    if (exactName) {
+      namedExactlyIn[column] = event;
+    } else if (column < 0 || namedExactlyIn[column] == event) {
+      return;
+    }
+    starts[column] = start;
+    ends[column] = end;
+  }
+}

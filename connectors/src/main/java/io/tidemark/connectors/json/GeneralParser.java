@@ -1,0 +1,79 @@
+package io.tidemark.connectors.json;
+
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetEncoder;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+
+/** Reads any event with a Jackson parser of its own, so that it cannot run into its neighbours. */
+final class GeneralParser {
+  private static final int MAX_BYTES_PER_CHAR = 3;
+
+  // A shared table of names can overflow, which would make one event's fate depend on others.
+  private static final JsonFactory JSON =
+      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES).build();
+
+  private final ColumnNames names;
+  private final StrictUtf8 utf8 = new StrictUtf8();
+  private final CharsetEncoder encoder = StandardCharsets.UTF_8.newEncoder();
+  private ByteBuffer values = ByteBuffer.allocate(0);
+
+  GeneralParser(ColumnNames names) {
+    this.names = names;
+  }
+
+  /** Returns why the event is not a JSON object, or null once it has filled in the texts. */
+  @Nullable String parse(byte[] bytes, int from, int end, FieldTexts texts) {
+    CharBuffer event = utf8.decode(bytes, from, end);
+    if (event == null) {
+      return "the event is not valid UTF-8";
+    }
+    if (values.capacity() < end - from + MAX_BYTES_PER_CHAR) {
+      values = ByteBuffer.allocate(end - from + MAX_BYTES_PER_CHAR);
+    }
+    values.clear();
+    texts.clear();
+    texts.bytes = values.array();
+    try (JsonParser parser =
+        JSON.createParser(ObjectReadContext.empty(), event.array(), 0, event.limit())) {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        return "the event is not a JSON object";
+      }
+      for (String name; (name = parser.nextName()) != null; ) {
+        ColumnNames.Match match = names.find(name);
+        JsonToken token = parser.nextToken();
+        if (match.column() < 0 || token == JsonToken.VALUE_NULL) {
+          parser.skipChildren();
+          texts.set(match.column(), match.exact(), FieldTexts.NULL, 0);
+          continue;
+        }
+        int start = values.position();
+        if (encoder.reset().encode(textOf(parser, event), values, true).isError()) {
+          return "field \"" + name + "\" holds half of a surrogate pair";
+        }
+        texts.set(match.column(), match.exact(), start, values.position());
+      }
+      return parser.nextToken() == null ? null : "invalid JSON: text follows the object";
+    } catch (JacksonException e) {
+      return "invalid JSON: " + e.getOriginalMessage();
+    }
+  }
+
+  /** Returns a scalar's text, or the JSON of an object or array as it was written. */
+  private static CharBuffer textOf(JsonParser parser, CharBuffer event) {
+    if (!parser.currentToken().isStructStart()) {
+      return CharBuffer.wrap(
+          parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength());
+    }
+    int start = (int) parser.currentTokenLocation().getCharOffset();
+    parser.skipChildren();
+    int end = (int) parser.currentTokenLocation().getCharOffset() + 1;
+    return event.slice(start, end - start);
+  }
+}

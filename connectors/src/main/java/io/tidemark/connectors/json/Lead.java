@@ -1,0 +1,47 @@
+package io.tidemark.connectors.json;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bytes that lead up to a value, such as {@code ,"price":}, and what was learned about them
+ * when they were first seen.
+ */
+final class Lead {
+  final int length;
+  final int column;
+  final boolean exactName;
+
+  /** The lead that came after this one's value the last time. */
+  @Nullable Lead next;
+
+  private final byte[] text;
+  private final long firstWord;
+  private final long firstMask;
+  private final long lastWord;
+  private final int lastWordAt;
+
+  Lead(byte[] text, ColumnNames.Match match) {
+    this.text = text;
+    length = text.length;
+    column = match.column();
+    exactName = match.exact();
+    firstMask = length >= Long.BYTES ? -1 : (1L << (Byte.SIZE * length)) - 1;
+    firstWord = Words.at(text, 0);
+    lastWordAt = Math.max(0, length - Long.BYTES);
+    lastWord = Words.at(text, lastWordAt);
+  }
+
+  /** Returns whether these bytes stand at the position, wholly before the end. */
+  boolean standsAt(byte[] bytes, int at, int end) {
+    if (length > end - at) {
+      return false;
+    }
+    if (length > 2 * Long.BYTES) {
+      return Arrays.equals(text, 0, length, bytes, at, at + length);
+    }
+    long differences =
+        (Words.at(bytes, at) ^ firstWord) | (Words.at(bytes, at + lastWordAt) ^ lastWord);
+    return (differences & firstMask) == 0;
+  }
+}

@@ -1,0 +1,222 @@
+package io.tidemark.connectors.kafka;
+
+import io.tidemark.connectors.kafka.TopicLink.Layout;
+import io.tidemark.runtime.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps partitions' buffers filled, with one fetch in flight to each leader.
+ *
+ * <p>Fetches name the topic by its id, so a broker cannot answer from a recreated topic, and name
+ * the last leader epoch seen, so a broker tells us if it has replaced records that we have read.
+ */
+final class Fetcher implements AutoCloseable {
+  private static final short FIRST_VERSION_WITH_TOPIC_IDS = 13;
+
+  /** Shared by all partitions. One is fetched while it holds less than its share. */
+  private static final int BUDGET_BYTES = 8 << 20;
+
+  private static final int MIN_SHARE_BYTES = 32 << 10;
+  private static final int MAX_SHARE_BYTES = 1 << 20;
+
+  // The broker waits for this much or this long, so that one fetch carries many batches.
+  private static final int MIN_FETCH_BYTES = 256 << 10;
+  private static final int MAX_WAIT_MILLIS = 20;
+
+  private static final long ERROR_PAUSE_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** A broker's metadata may trail the others' for a moment after a topic is created anew. */
+  private static final long RECREATION_DOUBT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final int MAX_DAMAGED_FETCHES = 3;
+
+  private final TopicLink link;
+  private final Clock clock;
+  private final Set<PartitionBuffer> inFlight = new HashSet<>();
+  private final Map<Integer, Integer> damagedFetches = new HashMap<>();
+  private long nextFetchNanos;
+  private OptionalLong otherIdSinceNanos = OptionalLong.empty();
+  private int rotation;
+  private @Nullable UnreadableLog failure;
+
+  Fetcher(TopicLink link, Clock clock) {
+    this.link = link;
+    this.clock = clock;
+    nextFetchNanos = clock.nanos();
+  }
+
+  /** Takes in the answers that have come, and asks for more. */
+  void poll(List<PartitionBuffer> partitions) throws UnreadableLog {
+    link.poll();
+    if (failure != null) {
+      throw failure;
+    }
+    Layout layout = link.layout();
+    if (layout != null
+        && inFlight.size() < partitions.size()
+        && clock.nanos() - nextFetchNanos >= 0
+        && isSameTopic(layout, partitions)
+        && sendFetches(layout, partitions)) {
+      link.poll();
+    }
+  }
+
+  /** Drops the answer to a fetch that is under way for a buffer that is no longer in use. */
+  void forget(PartitionBuffer partition) {
+    inFlight.remove(partition);
+  }
+
+  @Override
+  public void close() {
+    link.close();
+  }
+
+  private boolean isSameTopic(Layout layout, List<PartitionBuffer> partitions)
+      throws UnreadableLog {
+    String identity = layout.identity();
+    if (partitions.stream().allMatch(partition -> partition.identity.equals(identity))) {
+      otherIdSinceNanos = OptionalLong.empty();
+      return true;
+    }
+    if (otherIdSinceNanos.isEmpty()) {
+      otherIdSinceNanos = OptionalLong.of(clock.nanos());
+    } else if (!link.refreshing()
+        && clock.nanos() - otherIdSinceNanos.getAsLong() > RECREATION_DOUBT_NANOS) {
+      throw new UnreadableLog("it was deleted and created again");
+    }
+    if (!link.refreshing()) {
+      link.refresh();
+    }
+    return false;
+  }
+
+  private boolean sendFetches(Layout layout, List<PartitionBuffer> partitions) {
+    int share = Math.clamp(BUDGET_BYTES / partitions.size(), MIN_SHARE_BYTES, MAX_SHARE_BYTES);
+    Map<Node, List<PartitionBuffer>> byLeader = new LinkedHashMap<>();
+    for (PartitionBuffer partition : partitions) {
+      Node leader = layout.leaders().get(partition.index);
+      if (leader == null) {
+        link.refresh();
+      } else if (partition.bufferedBytes() < share && !inFlight.contains(partition)) {
+        byLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(partition);
+      }
+    }
+    boolean sent = false;
+    for (Map.Entry<Node, List<PartitionBuffer>> entry : byLeader.entrySet()) {
+      if (link.brokers().ready(entry.getKey())) {
+        send(layout, entry.getKey(), entry.getValue(), share);
+        sent = true;
+      } else if (link.brokers().failed(entry.getKey())) {
+        link.refresh();
+      }
+    }
+    return sent;
+  }
+
+  private void send(Layout layout, Node leader, List<PartitionBuffer> partitions, int share) {
+    // Only the first partition with records may get a batch larger than its share.
+    Collections.rotate(partitions, rotation++);
+    Map<TopicPartition, FetchRequest.PartitionData> wanted = new LinkedHashMap<>();
+    Map<Integer, PartitionBuffer> asked = new HashMap<>();
+    for (PartitionBuffer partition : partitions) {
+      asked.put(partition.index, partition);
+      wanted.put(
+          new TopicPartition(link.topic(), partition.index),
+          new FetchRequest.PartitionData(
+              layout.id(),
+              partition.fetchOffset(),
+              FetchRequest.INVALID_LOG_START_OFFSET,
+              share,
+              Optional.empty(),
+              partition.lastFetchedEpoch()));
+    }
+    inFlight.addAll(partitions);
+    FetchRequest.Builder request =
+        new FetchRequest.Builder(
+                FIRST_VERSION_WITH_TOPIC_IDS,
+                ApiKeys.FETCH.latestVersion(),
+                FetchRequest.CONSUMER_REPLICA_ID,
+                /* replicaEpoch= */ -1,
+                MAX_WAIT_MILLIS,
+                MIN_FETCH_BYTES,
+                wanted)
+            .isolationLevel(IsolationLevel.READ_COMMITTED)
+            .setMaxBytes(BUDGET_BYTES);
+    link.brokers().send(leader, request, response -> onAnswer(asked, response));
+  }
+
+  private void onAnswer(Map<Integer, PartitionBuffer> asked, ClientResponse response) {
+    asked.values().removeIf(partition -> !inFlight.remove(partition));
+    if (response.versionMismatch() != null) {
+      failure = new UnreadableLog("Kafka 3.1 or later is needed");
+    } else if (response.responseBody() instanceof FetchResponse fetched
+        && fetched.error() == Errors.NONE) {
+      for (var topic : fetched.data().responses()) {
+        for (PartitionData data : topic.partitions()) {
+          PartitionBuffer partition = asked.get(data.partitionIndex());
+          try {
+            if (partition != null) {
+              take(partition, data);
+            }
+          } catch (UnreadableLog e) {
+            failure = e.inPartition(data.partitionIndex());
+          }
+        }
+      }
+    } else {
+      retryLater();
+    }
+  }
+
+  private void take(PartitionBuffer partition, PartitionData data) throws UnreadableLog {
+    Errors error = Errors.forCode(data.errorCode());
+    long offset = partition.fetchOffset();
+    if (error == Errors.OFFSET_OUT_OF_RANGE) {
+      throw new UnreadableLog(
+          "offset "
+              + offset
+              + " is not in the log: retention removed unread events, or the log was truncated");
+    } else if (FetchResponse.isDivergingEpoch(data)) {
+      throw new UnreadableLog(
+          "the log was truncated to offset %d after it had been read up to %d"
+              .formatted(data.divergingEpoch().endOffset(), offset));
+    } else if (error != Errors.NONE) {
+      retryLater();
+      return;
+    }
+    try {
+      partition.append(FetchedBatches.of(data), data.lastStableOffset());
+      damagedFetches.remove(partition.index);
+    } catch (KafkaException e) {
+      if (damagedFetches.merge(partition.index, 1, Integer::sum) >= MAX_DAMAGED_FETCHES) {
+        throw new UnreadableLog("a batch from offset " + offset + " on is damaged", e);
+      }
+    }
+  }
+
+  private void retryLater() {
+    link.refresh();
+    nextFetchNanos = clock.nanos() + ERROR_PAUSE_NANOS;
+  }
+}

@@ -1,0 +1,163 @@
+package io.tidemark.connectors.kafka;
+
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.SourceReader.Backlog;
+import io.tidemark.connectors.json.JsonDecoder;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Optional;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition from a seek on: the batches that are fetched but not yet delivered, still
+ * compressed, and how far delivery has come.
+ */
+final class PartitionBuffer {
+  private static final long NO_ANSWER = -1;
+
+  /** The log from an offset up to the fetch offset was written under one leader epoch. */
+  private record Reign(int leaderEpoch, long fromOffset) {}
+
+  final String identity;
+  final int index;
+  long limit = SourceReader.UNLIMITED;
+
+  private final Deque<DefaultRecordBatch> batches = new ArrayDeque<>();
+  private int bufferedBytes;
+
+  /** Stands on the next record to deliver, unless no batch is open. */
+  private @Nullable RecordCursor cursor;
+
+  private long position;
+  private long fetchOffset;
+  private long stableEnd = NO_ANSWER;
+  private long lastMillis = Backlog.UNKNOWN;
+  private @Nullable Reign reign;
+
+  PartitionBuffer(String identity, int index, long offset) {
+    this.identity = identity;
+    this.index = index;
+    position = offset;
+    fetchOffset = offset;
+  }
+
+  /** Keeps the limit, and what tells whether the log before the new offset is still the same. */
+  void inherit(PartitionBuffer earlier) {
+    limit = earlier.limit;
+    if (earlier.reign != null
+        && earlier.identity.equals(identity)
+        && position > earlier.reign.fromOffset()
+        && position <= earlier.fetchOffset) {
+      reign = earlier.reign;
+    }
+  }
+
+  long position() {
+    return position;
+  }
+
+  long fetchOffset() {
+    return fetchOffset;
+  }
+
+  int bufferedBytes() {
+    return bufferedBytes;
+  }
+
+  /** Returns the leader epoch under which the record before the fetch offset was written. */
+  Optional<Integer> lastFetchedEpoch() {
+    return Optional.ofNullable(reign).map(Reign::leaderEpoch);
+  }
+
+  void append(FetchedBatches fetched, long lastStableOffset) {
+    for (DefaultRecordBatch batch : fetched.committed()) {
+      batches.add(batch);
+      bufferedBytes += batch.sizeInBytes();
+    }
+    RecordBatch last = fetched.last();
+    if (last != null) {
+      fetchOffset = Math.max(fetchOffset, last.nextOffset());
+      int epoch = last.partitionLeaderEpoch();
+      if (reign == null || reign.leaderEpoch() != epoch) {
+        reign = epoch < 0 ? null : new Reign(epoch, last.baseOffset());
+      }
+    }
+    stableEnd = Math.max(stableEnd, lastStableOffset);
+  }
+
+  /** Decodes up to {@code maxEvents} records, and returns how many, rejected ones included. */
+  int deliver(
+      int maxEvents,
+      long horizonMillis,
+      CursorPool cursors,
+      JsonDecoder decoder,
+      SourceReader.Sink sink)
+      throws UnreadableLog {
+    int count = 0;
+    RecordCursor record;
+    while ((record = nextRecord(cursors)) != null
+        && count < maxEvents
+        && record.offset < limit
+        && record.timeMillis <= horizonMillis) {
+      decode(record, decoder, sink);
+      count++;
+      position = record.offset + 1;
+      lastMillis = record.timeMillis;
+      advance(record, cursors);
+    }
+    position = Math.max(position, Math.min(limit, record == null ? fetchOffset : record.offset));
+    return count;
+  }
+
+  Backlog backlog() {
+    if (stableEnd == NO_ANSWER) {
+      return new Backlog(0, Backlog.UNKNOWN);
+    }
+    if (cursor != null) {
+      return new Backlog(stableEnd - cursor.offset, cursor.timeMillis);
+    }
+    if (!batches.isEmpty()) {
+      return new Backlog(stableEnd - position, batches.getFirst().baseTimestamp());
+    }
+    return fetchOffset < stableEnd
+        ? new Backlog(stableEnd - fetchOffset, lastMillis)
+        : new Backlog(0, SourceReader.UNLIMITED);
+  }
+
+  private @Nullable RecordCursor nextRecord(CursorPool cursors) throws UnreadableLog {
+    while (cursor == null && !batches.isEmpty()) {
+      DefaultRecordBatch batch = batches.remove();
+      bufferedBytes -= batch.sizeInBytes();
+      cursor = cursors.open(batch);
+      advance(cursor, cursors);
+    }
+    return cursor;
+  }
+
+  private void advance(RecordCursor record, CursorPool cursors) throws UnreadableLog {
+    // After a seek, the first batch may start before the position.
+    while (record.next()) {
+      if (record.offset >= position) {
+        return;
+      }
+    }
+    cursors.giveBack(record);
+    cursor = null;
+  }
+
+  private void decode(RecordCursor record, JsonDecoder decoder, SourceReader.Sink sink) {
+    if (record.valueLength < 0) {
+      sink.rejected(index, record.offset, "the record has no value", new byte[0]);
+      return;
+    }
+    int end = record.valueStart + record.valueLength;
+    String reason = decoder.add(record.bytes, record.valueStart, end);
+    if (reason != null) {
+      byte[] payload = Arrays.copyOfRange(record.bytes, record.valueStart, end);
+      sink.rejected(index, record.offset, reason, payload);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.tidemark.connectors.kafka;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+
+/** Decompresses a batch into one reusable array, and walks its records in place. */
+final class RecordCursor {
+  private static final int INITIAL_BYTES = 64 << 10;
+  private static final int MAX_KEPT_BYTES = 2 << 20;
+  private static final int MAX_BYTES = 256 << 20;
+
+  byte[] bytes = new byte[INITIAL_BYTES];
+  long offset;
+  long timeMillis;
+  int valueStart;
+
+  /** Negative if the record has no value. */
+  int valueLength;
+
+  private int at;
+  private int end;
+  private int remaining;
+  private long baseOffset;
+  private long baseMillis;
+  private boolean appendTime;
+
+  /** Stands before the batch's first record. */
+  void open(DefaultRecordBatch batch, BufferSupplier buffers) throws UnreadableLog {
+    baseOffset = batch.baseOffset();
+    appendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
+    baseMillis = appendTime ? batch.maxTimestamp() : batch.baseTimestamp();
+    remaining = batch.countOrNull();
+    at = 0;
+    end = 0;
+    if (bytes.length > MAX_KEPT_BYTES) {
+      bytes = new byte[INITIAL_BYTES];
+    }
+    try (InputStream in = batch.recordInputStream(buffers)) {
+      while ((end += in.readNBytes(bytes, end, bytes.length - end)) == bytes.length) {
+        if (end >= MAX_BYTES) {
+          throw new UnreadableLog(describeBatch() + " holds more than 256 MiB");
+        }
+        bytes = Arrays.copyOf(bytes, 2 * end);
+      }
+    } catch (IOException | KafkaException e) {
+      throw new UnreadableLog(describeBatch() + " cannot be decompressed", e);
+    }
+  }
+
+  /** Moves to the next record, and returns false if there is none. */
+  boolean next() throws UnreadableLog {
+    if (remaining <= 0) {
+      return false;
+    }
+    remaining--;
+    int recordEnd = endOf(varint(), end);
+    at++; // The attributes, which no version of Kafka uses.
+    long timeDelta = varint();
+    timeMillis = appendTime ? baseMillis : baseMillis + timeDelta;
+    offset = baseOffset + varint();
+    at = endOf(Math.max(0, varint()), recordEnd);
+    long length = varint();
+    valueStart = at;
+    valueLength = length < 0 ? -1 : endOf(length, recordEnd) - at;
+    at = recordEnd;
+    return true;
+  }
+
+  private int endOf(long length, int bound) throws UnreadableLog {
+    if (length < 0 || length > bound - at) {
+      throw malformed();
+    }
+    return at + (int) length;
+  }
+
+  private long varint() throws UnreadableLog {
+    long zigzag = 0;
+    for (int shift = 0; at < end; shift += 7) {
+      byte next = bytes[at++];
+      zigzag |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return (zigzag >>> 1) ^ -(zigzag & 1);
+      }
+    }
+    throw malformed();
+  }
+
+  private UnreadableLog malformed() {
+    return new UnreadableLog(describeBatch() + " is malformed");
+  }
+
+  private String describeBatch() {
+    return "the batch at offset " + baseOffset;
+  }
+}

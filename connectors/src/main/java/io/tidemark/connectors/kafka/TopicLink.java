@@ -1,0 +1,146 @@
+package io.tidemark.connectors.kafka;
+
+import io.tidemark.connectors.SourceType;
+import io.tidemark.runtime.Clock;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.jspecify.annotations.Nullable;
+
+/** Connections to a topic's brokers, and the latest word on who leads its partitions. */
+final class TopicLink implements AutoCloseable {
+  private static final long REFRESH_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+
+  /**
+   * One broker's description of the topic.
+   *
+   * @param leaders by partition; one that has no leader is absent
+   */
+  record Layout(Uuid id, int partitions, Map<Integer, Node> leaders) {
+    String identity() {
+      return id.toString();
+    }
+  }
+
+  private final KafkaSource source;
+  private final Clock clock;
+  private final Brokers brokers;
+  private List<Node> contacts;
+  private int contactIndex;
+  private boolean refreshWanted = true;
+  private boolean asking;
+  private long nextRefreshNanos;
+  private @Nullable Layout layout;
+  private @Nullable String problem;
+
+  TopicLink(KafkaSource source, SourceType.Surroundings surroundings) {
+    this.source = source;
+    clock = surroundings.clock();
+    brokers = new Brokers(new Addresses(task -> surroundings.blockingLoop().execute(task)));
+    contacts = source.seeds();
+    nextRefreshNanos = clock.nanos();
+  }
+
+  String topic() {
+    return source.topic();
+  }
+
+  Brokers brokers() {
+    return brokers;
+  }
+
+  /** Returns the latest layout, if there is one. Each refresh gives a new object. */
+  @Nullable Layout layout() {
+    return layout;
+  }
+
+  /** Returns why the latest attempt to refresh failed, or null if it did not. */
+  @Nullable String problem() {
+    return problem;
+  }
+
+  /** Asks for a new layout soon. Attempts go on until one succeeds. */
+  void refresh() {
+    refreshWanted = true;
+  }
+
+  boolean refreshing() {
+    return refreshWanted || asking;
+  }
+
+  void poll() {
+    if (refreshWanted && !asking && clock.nanos() - nextRefreshNanos >= 0) {
+      ask();
+    }
+    brokers.poll();
+  }
+
+  @Override
+  public void close() {
+    brokers.close();
+  }
+
+  private void ask() {
+    Node contact = contacts.get(contactIndex % contacts.size());
+    if (brokers.failed(contact)) {
+      problem = unreachable(contact);
+    }
+    if (brokers.ready(contact)) {
+      asking = true;
+      refreshWanted = false;
+      brokers.send(
+          contact,
+          new MetadataRequest.Builder(List.of(topic()), /* allowAutoTopicCreation= */ false),
+          response -> onAnswer(contact, response));
+    } else if (brokers.failed(contact)) {
+      tryNextContact(unreachable(contact));
+    }
+  }
+
+  private void onAnswer(Node contact, ClientResponse response) {
+    asking = false;
+    nextRefreshNanos = clock.nanos() + REFRESH_PAUSE_NANOS;
+    if (!(response.responseBody() instanceof MetadataResponse metadata)
+        || metadata.topicMetadata().isEmpty()) {
+      tryNextContact(unreachable(contact));
+      return;
+    }
+    contacts = Stream.concat(source.seeds().stream(), metadata.brokers().stream()).toList();
+    MetadataResponse.TopicMetadata topic = metadata.topicMetadata().iterator().next();
+    if (topic.error() == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+      tryNextContact("topic \"" + topic() + "\" does not exist");
+    } else if (topic.error() != Errors.NONE) {
+      tryNextContact("topic \"" + topic() + "\": " + topic.error().message());
+    } else if (topic.topicId().equals(Uuid.ZERO_UUID)) {
+      tryNextContact("the brokers have no topic ids; Kafka 3.1 or later is needed");
+    } else {
+      Map<Integer, Node> leaders = new TreeMap<>();
+      for (MetadataResponse.PartitionMetadata partition : topic.partitionMetadata()) {
+        partition
+            .leaderId
+            .map(metadata.brokersById()::get)
+            .ifPresent(leader -> leaders.put(partition.partition(), leader));
+      }
+      layout = new Layout(topic.topicId(), topic.partitionMetadata().size(), leaders);
+      problem = null;
+    }
+  }
+
+  private void tryNextContact(String reason) {
+    problem = reason;
+    refreshWanted = true;
+    contactIndex = (contactIndex + 1) % contacts.size();
+  }
+
+  static String unreachable(Node broker) {
+    return "cannot reach the broker at " + broker.host() + ":" + broker.port();
+  }
+}

@@ -1,0 +1,16 @@
+package io.tidemark.connectors.kafka;
+
+/** Says why reading cannot go on without skipping or repeating events. */
+final class UnreadableLog extends Exception {
+  UnreadableLog(String reason) {
+    super(reason);
+  }
+
+  UnreadableLog(String reason, Throwable cause) {
+    super(reason, cause);
+  }
+
+  UnreadableLog inPartition(int partition) {
+    return new UnreadableLog("in partition " + partition + ", " + getMessage(), this);
+  }
+}

@@ -1,0 +1,306 @@
+package io.tidemark.connectors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.connectors.SourceMonitor.Unreachable;
+import io.tidemark.connectors.SourceReader.Backlog;
+import io.tidemark.testkit.KafkaBroker;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each promise about Kafka, on a real broker. */
+class KafkaRulesTest {
+  private static KafkaBroker broker;
+  private static Admin admin;
+  private final List<TestTopic> topics = new ArrayList<>();
+
+  @BeforeAll
+  static void startBroker(@TempDir Path dir) {
+    broker = KafkaBroker.start(dir);
+    admin = broker.admin();
+  }
+
+  @AfterAll
+  static void stopBroker() {
+    admin.close();
+    broker.close();
+  }
+
+  @AfterEach
+  void closeTopics() {
+    topics.forEach(TestTopic::close);
+  }
+
+  @Test
+  void everyCodecIsReadAndASeekRepeatsFromTheMiddleOfABatch() {
+    TestTopic topic = create("codecs", 1, Map.of());
+    int next = 0;
+    for (String codec : List.of("none", "lz4", "zstd", "gzip", "snappy")) {
+      var producer =
+          topic.producer(
+              Map.of("compression.type", codec, "batch.size", 500_000, "linger.ms", 999));
+      topic.write(producer, 0, IntStream.range(next, next + 10_000).toArray());
+      next += 10_000;
+    }
+    topic.seek(0, 0);
+    topic.readTo(0, 50_000);
+    assertThat(topic.numbers()).isEqualTo(range(0, 50_000));
+
+    topic.received.rows.clear();
+    topic.seek(0, 12_345);
+    topic.readTo(0, 50_000);
+    assertThat(topic.numbers()).isEqualTo(range(12_345, 50_000));
+    assertThat(topic.reader.backlog()).isEqualTo(new Backlog(0, SourceReader.UNLIMITED));
+  }
+
+  @Test
+  void randomSeeksAndLimitsNeverLoseOrRepeatAnEvent() {
+    TestTopic topic = create("seeks", 1, Map.of());
+    topic.write(topic.producer(Map.of("batch.size", 700)), 0, IntStream.range(0, 5000).toArray());
+    Random random = new Random(1);
+    for (int round = 0; round < 20; round++) {
+      int from = random.nextInt(4000);
+      int to = from + random.nextInt(1000);
+      // This seek's fetch is still under way when the next seek comes.
+      topic.seek(0, random.nextInt(5000));
+      topic.reader.poll(0, SourceReader.UNLIMITED, topic.received);
+      topic.seek(0, from);
+      topic.reader.limit(0, to);
+      topic.received.rows.clear();
+      topic.readTo(0, to);
+      assertThat(topic.numbers()).isEqualTo(range(from, to));
+    }
+  }
+
+  @Test
+  void abortedTransactionsAreLeftOutAndThePositionPassesTheLastMarker() {
+    TestTopic topic = create("aborted", 1, Map.of());
+    var first = topic.transactionalProducer("first");
+    var second = topic.transactionalProducer("second");
+    first.beginTransaction();
+    topic.write(first, 0, 1, 2);
+    second.beginTransaction();
+    topic.write(second, 0, 3);
+    topic.write(first, 0, 4);
+    first.abortTransaction();
+    second.commitTransaction();
+    first.beginTransaction();
+    topic.write(first, 0, 5);
+    first.commitTransaction();
+
+    topic.seek(0, 0);
+    topic.readTo(0, 8);
+    assertThat(topic.numbers()).containsExactly(3, 5);
+
+    topic.seek(0, 1);
+    topic.readTo(0, 8);
+    assertThat(topic.numbers()).containsExactly(3, 5, 3, 5);
+  }
+
+  @Test
+  void anOpenTransactionHoldsBackWhatFollowsItAndIsNoBacklog() {
+    TestTopic topic = create("open", 1, Map.of());
+    var producer = topic.transactionalProducer("only");
+    topic.write(0, 1);
+    producer.beginTransaction();
+    topic.write(producer, 0, 2);
+    topic.write(0, 3);
+
+    topic.seek(0, 0);
+    topic.readTo(0, 1);
+    assertThat(topic.reader.backlog().events()).isZero();
+    assertThat(topic.awaitFound(found -> found.ends()[0] > 0).ends()).containsExactly(1);
+
+    producer.commitTransaction();
+    topic.readTo(0, 4);
+    assertThat(topic.numbers()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void gapsInACompactedTopicArePassed() {
+    TestTopic topic =
+        create(
+            "compacted",
+            1,
+            Map.of(
+                "cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    var producer = topic.producer(Map.of());
+    topic.write(producer, 0, 1, 11, 2, 21);
+    long later = System.currentTimeMillis() + 1000;
+    var _ = producer.send(new ProducerRecord<>(topic.name, 0, later, "last", TestTopic.event(3)));
+    producer.flush();
+
+    TestTopic.await(() -> {
+      topic.received.rows.clear();
+      topic.seek(0, 0);
+      topic.readTo(0, 5);
+      return topic.numbers().equals(List.of(2, 21, 3));
+    });
+  }
+
+  @Test
+  void aPartitionStopsBeforeItsFirstEventPastTheHorizon() {
+    TestTopic topic = create("horizon", 1, Map.of("retention.ms", "-1"));
+    var producer = topic.producer(Map.of());
+    for (long time : new long[] {10, 20, 40, 15}) {
+      var _ =
+          producer.send(new ProducerRecord<>(topic.name, 0, time, "", TestTopic.event((int) time)));
+    }
+    producer.flush();
+    topic.seek(0, 0);
+    assertThat(topic.reader.backlog().oldestMillis()).isEqualTo(Backlog.UNKNOWN);
+
+    topic.horizonMillis = 30;
+    topic.readTo(0, 2);
+    assertThat(topic.reader.backlog()).isEqualTo(new Backlog(2, 40));
+
+    topic.horizonMillis = 40;
+    topic.readTo(0, 4);
+    assertThat(topic.numbers()).containsExactly(10, 20, 40, 15);
+  }
+
+  @Test
+  void unreadableEventsAreRejectedAndTheirNeighboursAreNot() {
+    TestTopic topic = create("untidy", 1, Map.of());
+    var producer = topic.producer(Map.of());
+    for (String value : Arrays.asList("{\"n\":1}", "{\"n\":", "2}", null, "{\"N\":\"3\"}")) {
+      var _ = producer.send(new ProducerRecord<>(topic.name, value));
+    }
+    producer.flush();
+    topic.seek(0, 0);
+    topic.readTo(0, 5);
+    assertThat(topic.numbers()).containsExactly(1, 3);
+    assertThat(topic.received.rejections).containsExactly("0@1 {\"n\":", "0@2 2}", "0@3 ");
+  }
+
+  @Test
+  void anAddedPartitionIsFoundAndReadFromItsStart() throws Exception {
+    TestTopic topic = create("growing", 1, Map.of());
+    topic.write(0, 1);
+    topic.seek(0, 0);
+    topic.readTo(0, 1);
+
+    admin.createPartitions(Map.of(topic.name, NewPartitions.increaseTo(2))).all().get();
+    var found = topic.awaitFound(latest -> latest.ends().length == 2);
+    topic.write(1, 2, 3);
+    topic.seek(1, found.starts()[1]);
+    topic.readTo(1, 2);
+    assertThat(topic.numbers()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void aRecreatedTopicStopsTheReaderEvenIfItIsLongerThanTheOldOne() throws Exception {
+    TestTopic topic = create("recreated", 1, Map.of());
+    topic.write(0, 1, 2);
+    topic.seek(0, 0);
+    topic.readTo(0, 2);
+    String identity = topic.awaitFound(_ -> true).identity();
+
+    admin.deleteTopics(List.of(topic.name)).all().get();
+    broker.createTopic(topic.name, 1);
+    topic.awaitFound(found -> !found.identity().equals(identity));
+    topic.write(0, 7, 8, 9);
+    assertThat(topic.readUntilFailure()).contains("deleted and created again");
+    assertThat(topic.numbers()).containsExactly(1, 2);
+  }
+
+  @Test
+  void retentionPassingTheOffsetStopsTheReader() throws Exception {
+    TestTopic topic = create("expired", 1, Map.of());
+    topic.write(0, 1, 2, 3);
+    admin
+        .deleteRecords(Map.of(new TopicPartition(topic.name, 0), RecordsToDelete.beforeOffset(2)))
+        .all()
+        .get();
+    topic.awaitFound(found -> found.starts()[0] == 2);
+
+    topic.seek(0, 1);
+    assertThat(topic.readUntilFailure()).contains("partition 0", "offset 1", "retention");
+    assertThat(topic.numbers()).isEmpty();
+  }
+
+  @Test
+  void aMissingTopicIsReportedAndNotCreated() throws Exception {
+    TestTopic topic = open(broker.address().replace("127.0.0.1", "localhost"), "missing");
+    var missing = new Unreachable("topic \"missing\" does not exist");
+    TestTopic.await(() -> topic.monitor.latest().equals(missing));
+    assertThat(admin.listTopics().names().get()).doesNotContain(topic.name);
+
+    broker.createTopic(topic.name, 2);
+    assertThat(topic.awaitFound(_ -> true).ends()).containsExactly(0, 0);
+  }
+
+  /** One story, because each restart of the broker takes seconds. */
+  @Test
+  void afterAnOutageReadingGoesOnUnlessTheLogLostWhatWasRead() throws IOException {
+    TestTopic intact = create("intact", 1, Map.of());
+    TestTopic shorter = create("shorter", 1, Map.of());
+    TestTopic regrown = create("regrown", 1, Map.of());
+    Map<TestTopic, Long> bytesOfFirstEvent = new HashMap<>();
+    for (TestTopic topic : topics) {
+      topic.write(0, 1);
+      bytesOfFirstEvent.put(topic, Files.size(segmentOf(topic)));
+      topic.write(0, 2);
+      topic.seek(0, 0);
+      topic.readTo(0, 2);
+    }
+
+    broker.kill();
+    intact.readUntil(() -> intact.monitor.latest() instanceof Unreachable);
+    assertThat(intact.reader.failure()).isEmpty();
+    for (TestTopic topic : List.of(shorter, regrown)) {
+      try (FileChannel segment = FileChannel.open(segmentOf(topic), StandardOpenOption.WRITE)) {
+        segment.truncate(bytesOfFirstEvent.get(topic));
+      }
+    }
+    broker.restart();
+
+    intact.write(0, 3);
+    intact.readTo(0, 3);
+    assertThat(intact.numbers()).containsExactly(1, 2, 3);
+    assertThat(shorter.readUntilFailure()).contains("truncated");
+    regrown.write(0, 7, 8, 9);
+    assertThat(regrown.readUntilFailure()).contains("truncated");
+    assertThat(regrown.numbers()).containsExactly(1, 2);
+  }
+
+  private TestTopic create(String name, int partitions, Map<String, String> settings) {
+    broker.createTopic(name, partitions, settings);
+    TestTopic topic = open(broker.address(), name);
+    topic.awaitFound(_ -> true);
+    return topic;
+  }
+
+  private TestTopic open(String address, String name) {
+    topics.add(new TestTopic(address, name));
+    return topics.getLast();
+  }
+
+  private static Path segmentOf(TestTopic topic) {
+    return broker.logDir().resolve(topic.name + "-0").resolve("0".repeat(20) + ".log");
+  }
+
+  private static List<Integer> range(int from, int to) {
+    return IntStream.range(from, to).boxed().toList();
+  }
+}

@@ -1,0 +1,125 @@
+package io.tidemark.connectors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.connectors.SourceMonitor.Found;
+import io.tidemark.plan.Relation;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** A topic of events {@code {"n": 1}}, with a monitor and a reader on it. */
+final class TestTopic implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  final String name;
+  final SourceMonitor monitor;
+  final SourceReader reader;
+  final Received received = new Received(List.of(SqlType.INTEGER));
+  long horizonMillis = SourceReader.UNLIMITED;
+
+  private final String brokers;
+  private final RealSurroundings surroundings = new RealSurroundings();
+  private final List<KafkaProducer<String, String>> producers = new ArrayList<>();
+
+  TestTopic(String brokers, String name) {
+    this.brokers = brokers;
+    this.name = name;
+    Relation.Source source =
+        Sources.source(
+            List.of(new Column("n", SqlType.INTEGER)),
+            "connector=kafka format=json brokers=" + brokers + " topic=" + name);
+    Connectors connectors = new StandardConnectors(surroundings);
+    monitor = connectors.monitor(source);
+    reader = connectors.reader(source, Sources.allColumns(source));
+  }
+
+  KafkaProducer<String, String> producer(Map<String, Object> settings) {
+    Map<String, Object> all = new HashMap<>(settings);
+    all.put("bootstrap.servers", brokers);
+    producers.add(new KafkaProducer<>(all, new StringSerializer(), new StringSerializer()));
+    return producers.getLast();
+  }
+
+  KafkaProducer<String, String> transactionalProducer(String id) {
+    KafkaProducer<String, String> producer = producer(Map.of("transactional.id", name + id));
+    producer.initTransactions();
+    return producer;
+  }
+
+  void write(int partition, int... numbers) {
+    write(producer(Map.of()), partition, numbers);
+  }
+
+  void write(KafkaProducer<String, String> producer, int partition, int... numbers) {
+    for (int n : numbers) {
+      var _ = producer.send(new ProducerRecord<>(name, partition, "key" + n % 10, event(n)));
+    }
+    producer.flush();
+  }
+
+  static String event(int n) {
+    return "{\"n\": " + n + "}";
+  }
+
+  Found awaitFound(Predicate<Found> condition) {
+    AtomicReference<SourceMonitor.Finding> finding = new AtomicReference<>();
+    await(() ->
+        finding.updateAndGet(_ -> monitor.latest()) instanceof Found found
+            && condition.test(found));
+    return (Found) finding.get();
+  }
+
+  void seek(int partition, long offset) {
+    reader.seek(awaitFound(_ -> true).identity(), partition, offset);
+  }
+
+  void readTo(int partition, long offset) {
+    readUntil(() -> reader.position(partition) >= offset || reader.failure().isPresent());
+    assertThat(reader.failure()).isEmpty();
+    assertThat(reader.position(partition)).isEqualTo(offset);
+  }
+
+  String readUntilFailure() {
+    readUntil(() -> reader.failure().isPresent());
+    return reader.failure().orElseThrow();
+  }
+
+  void readUntil(BooleanSupplier condition) {
+    await(() -> {
+      reader.poll(1000, horizonMillis, received);
+      return condition.getAsBoolean();
+    });
+  }
+
+  List<Integer> numbers() {
+    return received.rows.stream().map(row -> Integer.valueOf(row.replaceAll("[()]", ""))).toList();
+  }
+
+  static void await(BooleanSupplier condition) {
+    long start = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(PATIENCE);
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  @Override
+  public void close() {
+    producers.forEach(producer -> producer.close(Duration.ZERO));
+    reader.close();
+    monitor.close();
+    surroundings.close();
+  }
+}
