@@ -93,6 +93,15 @@ public abstract sealed class Vector
     }
   }
 
+  /** Overwrites a row that is not NULL with one row of a vector of the same class. */
+  public final void setFrom(int row, Vector source, int sourceRow) {
+    if (source.nulls[sourceRow]) {
+      setNull(row);
+    } else {
+      copyValue(row, source, sourceRow);
+    }
+  }
+
   final int nextRow() {
     reserve(size + 1);
     return size++;

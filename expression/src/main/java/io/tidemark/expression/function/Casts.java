@@ -1,0 +1,162 @@
+package io.tidemark.expression.function;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.expression.CastContext;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.DecimalVector;
+import io.tidemark.types.Decimals;
+import io.tidemark.types.DoubleVector;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.SqlType.Kind;
+import io.tidemark.types.Timestamps;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Converts values between types. */
+public final class Casts {
+  private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
+  private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
+
+  private Casts() {}
+
+  /** Tells whether a vector of one type is, as it stands, the cast's result. */
+  public static boolean changesNothing(SqlType from, SqlType to) {
+    if (from.element() != null && to.element() != null) {
+      return changesNothing(from.element(), to.element());
+    }
+    if (from.equals(to) || to.precision() != SqlType.ANY) {
+      return from.equals(to);
+    }
+    return from.kind() == to.kind()
+        || switch (from.kind()) {
+          case BOOLEAN -> to.kind() == Kind.INTEGER;
+          case SMALLINT, INTEGER -> to.kind() == Kind.INTEGER || to.kind() == Kind.BIGINT;
+          case REAL -> to.kind() == Kind.DOUBLE;
+          case TEXT, VARCHAR, UNKNOWN -> isText(to);
+          case TIMESTAMP, TIMESTAMPTZ ->
+              to.kind() == Kind.TIMESTAMP || to.kind() == Kind.TIMESTAMPTZ;
+          default -> false;
+        };
+  }
+
+  /** Returns a cast that changes something. */
+  public static Overload of(SqlType from, SqlType to) {
+    if (!Coercions.allows(from, to, CastContext.EXPLICIT)) {
+      throw Coercions.cannotCast(from, to);
+    }
+    return new Overload(List.of(from), to, true, () -> kernel(from, to));
+  }
+
+  private static Kernel kernel(SqlType from, SqlType to) {
+    if (isText(from) || isText(to)) {
+      return throughText(from, to);
+    }
+    return switch (to.kind()) {
+      case BOOLEAN -> Arguments.kernel(a -> a.integer(0) != 0);
+      case SMALLINT, INTEGER, BIGINT -> toInteger(from, to);
+      case NUMERIC -> toNumeric(from, to);
+      case REAL, DOUBLE -> toFloat(from, to);
+      case DATE -> Arguments.longKernel(a -> Timestamps.dayOf(a.integer(0)));
+      case TIMESTAMP, TIMESTAMPTZ ->
+          Arguments.longKernel(a -> Timestamps.timestamp(a.integer(0), 0));
+      default -> elementwise(requireNonNull(from.element()), requireNonNull(to.element()));
+    };
+  }
+
+  private static boolean isText(SqlType type) {
+    return Category.of(type.kind()) == Category.STRING || type.kind() == Kind.UNKNOWN;
+  }
+
+  private static Kernel throughText(SqlType from, SqlType to) {
+    BytesVector text = new BytesVector();
+    Vector value = Vector.of(to);
+    return (arguments, rows, count, result) -> {
+      for (int i = 0; i < count; i++) {
+        text.clear();
+        value.clear();
+        if (from.kind() == Kind.BOOLEAN) {
+          text.add(((LongVector) arguments[0]).values[rows[i]] != 0 ? "true" : "false");
+        } else {
+          TextFormat.format(from, arguments[0], rows[i], text);
+        }
+        TextFormat.parse(to, text.data, text.starts[0], text.lengths[0], value);
+        result.setFrom(rows[i], value, 0);
+      }
+    };
+  }
+
+  private static Kernel toInteger(SqlType from, SqlType to) {
+    IntegerRange range = IntegerRange.of(to);
+    return Arguments.longKernel(
+        switch (from.kind()) {
+          case NUMERIC ->
+              a -> range.check(a.decimal(0).setScale(0, RoundingMode.HALF_UP).unscaledValue());
+          case REAL, DOUBLE -> a -> range.check(Math.rint(a.real(0)));
+          default -> a -> range.check(a.integer(0));
+        });
+  }
+
+  private static Kernel toNumeric(SqlType from, SqlType to) {
+    MathContext digits = from.kind() == Kind.REAL ? REAL_DIGITS : DOUBLE_DIGITS;
+    return (arguments, rows, count, result) -> {
+      DecimalVector decimals = (DecimalVector) result;
+      for (int i = 0; i < count; i++) {
+        int row = rows[i];
+        if (arguments[0] instanceof LongVector longs) {
+          decimals.set(row, longs.values[row], 0);
+        } else if (arguments[0] instanceof DoubleVector doubles) {
+          decimals.set(row, toDecimal(doubles.values[row], digits));
+        } else {
+          decimals.setFrom(row, arguments[0], row);
+        }
+        Decimals.enforce(to, decimals, row);
+      }
+    };
+  }
+
+  private static BigDecimal toDecimal(double value, MathContext digits) {
+    if (!Double.isFinite(value)) {
+      throw SqlException.unsupported("numeric " + value);
+    }
+    return new BigDecimal(value).round(digits).stripTrailingZeros();
+  }
+
+  private static Kernel toFloat(SqlType from, SqlType to) {
+    boolean real = to.kind() == Kind.REAL;
+    return switch (from.kind()) {
+      case NUMERIC ->
+          Arguments.kernel(a -> {
+            BigDecimal exact = a.decimal(0);
+            return FloatArithmetic.checked(
+                real ? exact.floatValue() : exact.doubleValue(), false, exact.signum() == 0);
+          });
+      case DOUBLE ->
+          Arguments.kernel(a ->
+              FloatArithmetic.checked(
+                  (float) a.real(0), Double.isInfinite(a.real(0)), a.real(0) == 0));
+      default ->
+          Arguments.kernel(a -> real ? (double) (float) a.integer(0) : (double) a.integer(0));
+    };
+  }
+
+  private static Kernel elementwise(SqlType from, SqlType to) {
+    Kernel element = kernel(from, to);
+    return Arguments.kernel(a -> {
+      Vector source = a.array(0);
+      Vector target = Vector.of(to);
+      target.reset(source.size);
+      IntStream.range(0, source.size).filter(source::isNull).forEach(target::setNull);
+      int[] present = IntStream.range(0, source.size).filter(i -> !source.isNull(i)).toArray();
+      element.apply(new Vector[] {source}, present, present.length, target);
+      return target;
+    });
+  }
+}

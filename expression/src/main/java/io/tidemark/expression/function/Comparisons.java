@@ -1,0 +1,125 @@
+package io.tidemark.expression.function;
+
+import static io.tidemark.types.SqlType.BOOLEAN;
+
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.SqlType.Kind;
+import io.tidemark.types.Vector;
+import io.tidemark.types.codec.RowOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The six comparisons and IS DISTINCT FROM, for all types. */
+final class Comparisons {
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private Comparisons() {}
+
+  static void register(Registry registry) {
+    List<List<SqlType>> pairs = new ArrayList<>(FloatArithmetic.PAIRS);
+    for (Kind kind :
+        EnumSet.complementOf(
+            EnumSet.of(Kind.REAL, Kind.DOUBLE, Kind.VARCHAR, Kind.ARRAY, Kind.UNKNOWN))) {
+      pairs.add(List.of(SqlType.of(kind), SqlType.of(kind)));
+    }
+    for (Comparison comparison : Comparison.values()) {
+      pairs.forEach(pair -> registry.add(comparison.symbol, overload(comparison, pair)));
+      registry.addGeneric(comparison.symbol, arguments -> ofArrays(comparison, arguments));
+    }
+    registry.alias("!=", "<>");
+    registry.addGeneric(
+        "is distinct from", arguments -> distinctness(Comparison.DIFFERENT, arguments));
+    registry.addGeneric(
+        "is not distinct from", arguments -> distinctness(Comparison.EQUAL, arguments));
+  }
+
+  /** Returns the types in which two values are compared. */
+  static List<SqlType> operands(List<SqlType> arguments) {
+    return Library.resolve("=", arguments).parameters();
+  }
+
+  private static @Nullable Overload ofArrays(Comparison comparison, List<SqlType> arguments) {
+    List<SqlType> known =
+        arguments.stream()
+            .filter(type -> type.kind() != Kind.UNKNOWN)
+            .map(Coercions::unconstrained)
+            .distinct()
+            .toList();
+    return (arguments.size() == 2 && known.size() == 1 && known.getFirst().kind() == Kind.ARRAY)
+        ? overload(comparison, List.of(known.getFirst(), known.getFirst()))
+        : null;
+  }
+
+  private static Overload distinctness(Comparison comparison, List<SqlType> arguments) {
+    return Overload.of(operands(arguments), BOOLEAN, general(comparison)).seeingNulls();
+  }
+
+  private static Overload overload(Comparison comparison, List<SqlType> pair) {
+    boolean equality = comparison == Comparison.EQUAL || comparison == Comparison.DIFFERENT;
+    Kernel kernel =
+        switch (Vector.of(pair.getFirst())) {
+          case LongVector _ -> ofLongs(comparison);
+          case BytesVector _ when equality -> equalBytes(comparison);
+          default -> general(comparison);
+        };
+    return Overload.of(pair, BOOLEAN, kernel);
+  }
+
+  private static Kernel general(Comparison comparison) {
+    return (arguments, rows, count, result) -> {
+      long[] truths = ((LongVector) result).values;
+      for (int i = 0; i < count; i++) {
+        truths[rows[i]] =
+            comparison.truth(
+                RowOrder.compareNullsLast(arguments[0], rows[i], arguments[1], rows[i]));
+      }
+    };
+  }
+
+  private static Kernel ofLongs(Comparison comparison) {
+    return (arguments, rows, count, result) -> {
+      long[] a = ((LongVector) arguments[0]).values;
+      long[] b = ((LongVector) arguments[1]).values;
+      long[] truths = ((LongVector) result).values;
+      for (int i = 0; i < count; i++) {
+        int row = rows[i];
+        truths[row] = comparison.truth((a[row] > b[row] ? 1 : 0) - (a[row] < b[row] ? 1 : 0));
+      }
+    };
+  }
+
+  /** Text is mostly compared with a short constant on the right, which takes one masked load. */
+  private static Kernel equalBytes(Comparison comparison) {
+    return (arguments, rows, count, result) -> {
+      BytesVector a = (BytesVector) arguments[0];
+      BytesVector b = (BytesVector) arguments[1];
+      long[] truths = ((LongVector) result).values;
+      for (int i = 0; i < count; i++) {
+        int row = rows[i];
+        int length = b.lengths[row];
+        if (length > 0 && length <= Long.BYTES && hasWord(a, row) && hasWord(b, row)) {
+          long bits =
+              (long) LONGS.get(a.data, a.starts[row]) ^ (long) LONGS.get(b.data, b.starts[row]);
+          long difference = (bits << (Long.SIZE - Byte.SIZE * length)) | (a.lengths[row] ^ length);
+          truths[row] = comparison.truth(Long.signum(difference));
+        } else {
+          truths[row] =
+              comparison.truth(
+                  a.lengths[row] != length ? 1 : RowOrder.compareBytes(a, row, b, row));
+        }
+      }
+    };
+  }
+
+  private static boolean hasWord(BytesVector vector, int row) {
+    return vector.data.length - vector.starts[row] >= Long.BYTES;
+  }
+}

@@ -1,0 +1,13 @@
+package io.tidemark.expression.function;
+
+import io.tidemark.types.Vector;
+
+/** A function's loop over rows. It belongs to one thread. */
+public interface Kernel {
+  /**
+   * Sets {@code rows[0..count)} of the result from the same rows of the arguments.
+   *
+   * @throws SqlException if any row fails. It may then be called again for the same rows.
+   */
+  void apply(Vector[] arguments, int[] rows, int count, Vector result);
+}

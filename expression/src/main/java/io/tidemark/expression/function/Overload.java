@@ -1,0 +1,39 @@
+package io.tidemark.expression.function;
+
+import io.tidemark.types.SqlType;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * One implementation of a function.
+ *
+ * @param strict whether a NULL argument gives NULL, so that the kernel never sees one
+ */
+public record Overload(
+    List<SqlType> parameters, SqlType result, boolean strict, Supplier<Kernel> kernels) {
+  /** Returns a strict overload whose kernel keeps no state. */
+  static Overload of(List<SqlType> parameters, SqlType result, Kernel kernel) {
+    return new Overload(parameters, result, true, () -> kernel);
+  }
+
+  /** Returns a strict overload that computes one row at a time. */
+  static Overload byRow(List<SqlType> parameters, SqlType result, Arguments.Formula formula) {
+    return of(parameters, result, Arguments.kernel(formula));
+  }
+
+  /** Returns this overload with NULL arguments passed to its kernel. */
+  Overload seeingNulls() {
+    return new Overload(parameters, result, false, kernels);
+  }
+
+  /** Returns the parameters' types, but an argument's own where only its precision differs. */
+  public List<SqlType> parametersFor(List<SqlType> arguments) {
+    return IntStream.range(0, parameters.size())
+        .mapToObj(i ->
+            Coercions.unconstrained(arguments.get(i)).equals(parameters.get(i))
+                ? arguments.get(i)
+                : parameters.get(i))
+        .toList();
+  }
+}

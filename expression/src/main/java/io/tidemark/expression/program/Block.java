@@ -1,0 +1,20 @@
+package io.tidemark.expression.program;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Steps that run in order on the same rows. */
+final class Block {
+  private final List<Step> steps = new ArrayList<>();
+
+  Step add(Step step) {
+    steps.add(step);
+    return step;
+  }
+
+  void run(Program program, int[] rows, int count) {
+    for (int i = 0; i < steps.size(); i++) {
+      steps.get(i).run(program, rows, count);
+    }
+  }
+}

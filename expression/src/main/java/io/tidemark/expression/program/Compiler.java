@@ -1,0 +1,164 @@
+package io.tidemark.expression.program;
+
+import io.tidemark.expression.Functions;
+import io.tidemark.expression.function.Casts;
+import io.tidemark.expression.function.Coercions;
+import io.tidemark.expression.function.Library;
+import io.tidemark.expression.function.Overload;
+import io.tidemark.plan.Expr;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Adds expressions' steps to one block, and reuses the steps that are sure to have run before. */
+final class Compiler {
+  private final Block block;
+  private final boolean hoistsConstants;
+  private final Map<Expr, Step> compiled = new HashMap<>();
+
+  /** The compiler of the enclosing block, whose rows include this one's. */
+  private final @Nullable Compiler outer;
+
+  Compiler(Block block, boolean hoistsConstants) {
+    this(block, hoistsConstants, null);
+  }
+
+  private Compiler(Block block, boolean hoistsConstants, @Nullable Compiler outer) {
+    this.block = block;
+    this.hoistsConstants = hoistsConstants;
+    this.outer = outer;
+  }
+
+  Step compile(Expr expression) {
+    for (Compiler scope = this; scope != null; scope = scope.outer) {
+      Step known = scope.compiled.get(expression);
+      if (known != null) {
+        return known;
+      }
+    }
+    Step step = build(expression);
+    compiled.put(expression, step);
+    return step;
+  }
+
+  private Step build(Expr expression) {
+    if (hoistsConstants && !contains(expression, Expr.ColumnRef.class)) {
+      return block.add(new ConstantStep(expression, contains(expression, Expr.Parameter.class)));
+    }
+    return switch (expression) {
+      case Expr.ColumnRef(int index, SqlType type) ->
+          block.add(new InputStep(type, program -> program.input.column(index)));
+      case Expr.Parameter(int index, SqlType type) ->
+          block.add(new InputStep(type, program -> program.parameters[index]));
+      case Expr.Literal literal -> {
+        Vector value = TextFormat.parse(literal.type(), literal.text());
+        yield block.add(new InputStep(literal.type(), _ -> value));
+      }
+      case Expr.Cast(Expr operand, SqlType type) ->
+          Casts.changesNothing(operand.type(), type)
+              ? compile(operand)
+              : apply(Casts.of(operand.type(), type), List.of(operand));
+      case Expr.Case choice ->
+          choice(choice.conditions(), choice.results(), choice.otherwise(), choice.type());
+      case Expr.Call call -> call(call);
+    };
+  }
+
+  private Step call(Expr.Call call) {
+    Overload overload =
+        Library.resolve(call.function(), call.arguments().stream().map(Expr::type).toList());
+    if (overload.result().kind() != call.type().kind()) {
+      return compile(
+          new Expr.Cast(
+              new Expr.Call(call.function(), call.arguments(), overload.result()), call.type()));
+    }
+    List<Expr> arguments = Coercions.convert(call.arguments(), overload.parameters());
+    return switch (call.function()) {
+      case "and" -> logic(arguments, false);
+      case "or" -> logic(arguments, true);
+      case "coalesce" ->
+          choice(
+              arguments.subList(0, arguments.size() - 1), null, arguments.getLast(), call.type());
+      case "in" ->
+          compile(membership(arguments.getFirst(), arguments.subList(1, arguments.size())));
+      default -> apply(overload, arguments);
+    };
+  }
+
+  private Step apply(Overload overload, List<Expr> arguments) {
+    return block.add(new KernelStep(overload, arguments.stream().map(this::compile).toList()));
+  }
+
+  private Step logic(List<Expr> arguments, boolean deciding) {
+    compile(arguments.getFirst());
+    Compiler narrowing = nested();
+    return block.add(new LogicStep(arguments.stream().map(narrowing::next).toList(), deciding));
+  }
+
+  /** Compiles a CASE or, without results, a COALESCE. */
+  private Step choice(
+      List<Expr> tests, @Nullable List<Expr> results, Expr otherwise, SqlType type) {
+    if (!tests.isEmpty()) {
+      // Every row reaches the first test, so later expressions may share it.
+      compile(tests.getFirst());
+    }
+    Compiler narrowing = nested();
+    List<ChoiceStep.Branch> branches = new ArrayList<>();
+    for (int i = 0; i < tests.size(); i++) {
+      Operand test = narrowing.next(tests.get(i));
+      branches.add(
+          new ChoiceStep.Branch(
+              test, results == null ? null : narrowing.nested().next(results.get(i))));
+    }
+    return block.add(new ChoiceStep(branches, narrowing.next(otherwise), type));
+  }
+
+  private Compiler nested() {
+    return new Compiler(new Block(), hoistsConstants, this);
+  }
+
+  /** Compiles an operand that gets a subset of the rows of this compiler's earlier operands. */
+  private Operand next(Expr expression) {
+    Compiler own = nested();
+    Operand operand = new Operand(own.block, own.compile(expression));
+    compiled.putAll(own.compiled);
+    return operand;
+  }
+
+  /** A list of constants becomes one array, which is built once and searched quickly. */
+  private static Expr membership(Expr value, List<Expr> list) {
+    if (list.size() > 1
+        && value.type().element() == null
+        && list.stream().noneMatch(item -> contains(item, Expr.ColumnRef.class))) {
+      return Functions.call("= any", List.of(value, Functions.call("array", list)));
+    }
+    return Functions.call(
+        "or", list.stream().map(item -> Functions.call("=", List.of(value, item))).toList());
+  }
+
+  private static boolean contains(Expr expression, Class<? extends Expr> leaf) {
+    return switch (expression) {
+      case Expr.ColumnRef _, Expr.Literal _, Expr.Parameter _ -> leaf.isInstance(expression);
+      case Expr.Cast cast -> contains(cast.operand(), leaf);
+      case Expr.Call call -> containsAny(call.arguments(), leaf);
+      case Expr.Case choice ->
+          containsAny(choice.conditions(), leaf)
+              || containsAny(choice.results(), leaf)
+              || contains(choice.otherwise(), leaf);
+    };
+  }
+
+  private static boolean containsAny(List<Expr> expressions, Class<? extends Expr> leaf) {
+    for (Expr expression : expressions) {
+      if (contains(expression, leaf)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,65 @@
+package io.tidemark.expression.program;
+
+import io.tidemark.plan.Expr;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.Vector;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Repeats the value of an expression that reads no column, so that kernels need no second loop for
+ * constants. It is computed when a row first reaches it, and the copies are kept between runs.
+ */
+final class ConstantStep extends Step {
+  private static final Batch ONE_ROW = new Batch(new Vector[0], 1);
+
+  private final Program value;
+  private final boolean readsParameters;
+  private long binding;
+  private int copies;
+
+  ConstantStep(Expr expression, boolean readsParameters) {
+    super(expression.type());
+    this.value = new Program(List.of(expression), false, false);
+    this.readsParameters = readsParameters;
+  }
+
+  @Override
+  void run(Program program, int[] rows, int count) {
+    int size = program.input.size();
+    if (count > 0 && (size > copies || (readsParameters && binding != program.binding))) {
+      // Clearing goes by the size, and must reach every copy.
+      result.size = result.nulls.length;
+      result.reset(size);
+      copies = 0;
+      try {
+        value.bind(program.parameters);
+        repeat(value.run(ONE_ROW)[0], size);
+        copies = size;
+        binding = program.binding;
+      } catch (SqlException error) {
+        program.rethrowIfStrict(error);
+        for (int i = 0; i < count; i++) {
+          result.setNull(rows[i]);
+          program.failures().add(rows[i], error);
+        }
+      }
+    }
+    result.reserve(size);
+    result.size = size;
+  }
+
+  private void repeat(Vector one, int size) {
+    result.setFrom(0, one, 0);
+    if (result instanceof BytesVector bytes && !one.isNull(0)) {
+      Arrays.fill(bytes.starts, 1, size, bytes.starts[0]);
+      Arrays.fill(bytes.lengths, 1, size, bytes.lengths[0]);
+      return;
+    }
+    for (int row = 1; row < size; row++) {
+      result.setFrom(row, one, 0);
+    }
+  }
+}

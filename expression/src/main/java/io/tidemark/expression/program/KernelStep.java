@@ -1,0 +1,70 @@
+package io.tidemark.expression.program;
+
+import io.tidemark.expression.function.Kernel;
+import io.tidemark.expression.function.Overload;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.Vector;
+import java.util.List;
+
+/** Applies a function to its arguments. */
+final class KernelStep extends Step {
+  private final Kernel kernel;
+  private final boolean strict;
+  private final Step[] operands;
+  private final Vector[] arguments;
+  private int[] notNull = new int[0];
+
+  KernelStep(Overload overload, List<Step> operands) {
+    super(overload.result());
+    this.kernel = overload.kernels().get();
+    this.strict = overload.strict();
+    this.operands = operands.toArray(Step[]::new);
+    this.arguments = new Vector[operands.size()];
+  }
+
+  @Override
+  void run(Program program, int[] rows, int count) {
+    result.reset(program.input.size());
+    for (int i = 0; i < operands.length; i++) {
+      arguments[i] = operands[i].result;
+      if (strict && arguments[i].hasNulls) {
+        notNull = atLeast(notNull, count);
+        count = dropNulls(arguments[i], rows, count);
+        rows = notNull;
+      }
+    }
+    try {
+      kernel.apply(arguments, rows, count, result);
+    } catch (SqlException error) {
+      program.rethrowIfStrict(error);
+      applySingly(program, rows, count);
+    }
+  }
+
+  private int dropNulls(Vector argument, int[] rows, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      if (argument.nulls[row]) {
+        result.setNull(row);
+      } else {
+        notNull[kept++] = row;
+      }
+    }
+    return kept;
+  }
+
+  /** Finds the rows that fail. This keeps error handling out of the kernels' loops. */
+  private void applySingly(Program program, int[] rows, int count) {
+    int[] one = new int[1];
+    for (int i = 0; i < count; i++) {
+      one[0] = rows[i];
+      try {
+        kernel.apply(arguments, one, 1, result);
+      } catch (SqlException error) {
+        result.setNull(rows[i]);
+        program.failures().add(rows[i], error);
+      }
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.tidemark.expression.program;
+
+import io.tidemark.expression.RowFailures;
+import io.tidemark.plan.Expr;
+import io.tidemark.types.Batch;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.Vector;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Compiled expressions, and what their steps share during a run. */
+public final class Program {
+  private final boolean tolerant;
+  private final RowFailures failures = new RowFailures();
+  private final Block block = new Block();
+  private final Step[] outputs;
+  private final Vector[] results;
+  private int[] allRows = {0};
+
+  Batch input = new Batch(new Vector[0], 0);
+  Vector[] parameters = new Vector[0];
+
+  /** Rises with each binding, so that steps can tell when a constant may have changed. */
+  long binding;
+
+  public Program(List<Expr> expressions, boolean tolerant) {
+    this(expressions, tolerant, true);
+  }
+
+  /** Without {@code hoistsConstants}, the program runs on one row only and is itself a constant. */
+  Program(List<Expr> expressions, boolean tolerant, boolean hoistsConstants) {
+    this.tolerant = tolerant;
+    Compiler compiler = new Compiler(block, hoistsConstants);
+    outputs = expressions.stream().map(compiler::compile).toArray(Step[]::new);
+    results = new Vector[outputs.length];
+  }
+
+  public void bind(Vector[] values) {
+    parameters = values;
+    binding++;
+  }
+
+  public Vector[] run(Batch batch) {
+    if (allRows.length < batch.size()) {
+      allRows = IntStream.range(0, Math.max(batch.size(), 2 * allRows.length)).toArray();
+    }
+    return run(batch, allRows, batch.size());
+  }
+
+  public Vector[] run(Batch batch, int[] rows, int count) {
+    input = batch;
+    failures.clear();
+    block.run(this, rows, count);
+    for (int i = 0; i < outputs.length; i++) {
+      results[i] = outputs[i].result;
+    }
+    return results;
+  }
+
+  public RowFailures failures() {
+    return failures;
+  }
+
+  void rethrowIfStrict(SqlException error) {
+    if (!tolerant) {
+      throw error;
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Compiles expressions to steps that each compute one vector. */
+@NullMarked
+package io.tidemark.expression.program;
+
+import org.jspecify.annotations.NullMarked;
