@@ -1,30 +1,22 @@
 package io.tidemark.fakes;
 
 import io.tidemark.runtime.Channel;
-import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Receivers;
 import io.tidemark.types.NodeId;
-import java.util.EnumMap;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 
 /** One process's end of the simulated network. */
 final class Endpoint implements Network {
-  private record Listener<M>(Class<M> type, Executor executor, BiConsumer<NodeId, M> receiver) {
-    void deliver(NodeId from, Object message) {
-      M typed = type.cast(message);
-      executor.execute(() -> receiver.accept(from, typed));
-    }
-  }
-
   private final NodeId self;
   private final SimulatedProcess process;
   private final SimulatedNetwork network;
   private final Set<NodeId> known = new HashSet<>();
-  private final Map<Channel, Listener<?>> listeners = new EnumMap<>(Channel.class);
+  private final Receivers receivers = new Receivers();
 
   Endpoint(NodeId self, SimulatedProcess process, SimulatedNetwork network) {
     this.self = self;
@@ -48,10 +40,7 @@ final class Endpoint implements Network {
       return;
     }
     if (to.equals(self)) {
-      Listener<?> listener = listeners.get(channel);
-      if (listener != null) {
-        listener.deliver(self, message);
-      }
+      receivers.deliver(self, channel, message);
     } else if (known.contains(to) || !network.requiresIntroductions()) {
       network.carry(new SimulatedNetwork.Envelope(self, to, channel, message));
     }
@@ -60,18 +49,13 @@ final class Endpoint implements Network {
   @Override
   public <M> void listen(
       Channel channel, Class<M> type, Executor executor, BiConsumer<NodeId, M> receiver) {
-    if (listeners.putIfAbsent(channel, new Listener<>(type, executor, receiver)) != null) {
-      throw new IllegalStateException(channel + " already has a receiver");
-    }
+    receivers.add(channel, type, executor, receiver);
   }
 
   void receive(NodeId from, Channel channel, byte[] bytes) {
     process.run(() -> {
       known.add(from);
-      Listener<?> listener = listeners.get(channel);
-      if (listener != null) {
-        listener.deliver(from, Codec.decode(bytes, listener.type()));
-      }
+      receivers.deliver(from, channel, bytes, List.of());
     });
   }
 }

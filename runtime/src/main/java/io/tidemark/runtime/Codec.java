@@ -15,6 +15,9 @@ import tools.jackson.dataformat.cbor.CBORMapper;
  * needs {@code @JsonTypeInfo(use = SIMPLE_NAME)}. Sets and maps keep their order.
  */
 public final class Codec {
+  /** The stack of a thread that handles deep plans. Only the pages in use take memory. */
+  public static final long STACK_BYTES = 64L << 20;
+
   private static final int MAX_DEPTH = 100_000;
 
   private static final CBORMapper MAPPER =

@@ -30,6 +30,26 @@ public interface Disk {
 
   long freeBytes();
 
+  /** Returns all the bytes of a small file. */
+  default byte[] readAll(String name) {
+    try (File file = open(name)) {
+      ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.size()));
+      file.read(0, bytes);
+      return bytes.array();
+    }
+  }
+
+  /** Writes a whole file durably. A power cut leaves the old contents or the new. */
+  default void replace(String name, byte[] contents) {
+    String draft = name + ".new";
+    try (File file = create(draft)) {
+      file.append(ByteBuffer.wrap(contents));
+      file.sync();
+    }
+    rename(draft, name);
+    syncFolder();
+  }
+
   /** An open file. */
   interface File extends AutoCloseable {
     long size();

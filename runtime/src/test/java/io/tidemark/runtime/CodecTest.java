@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.runtime.system.ThreadLoop;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
@@ -21,6 +22,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {
@@ -83,8 +85,14 @@ class CodecTest {
 
   @Test
   void writesOnlyTheComponentsOfADeepTree() {
+    try (var loop = new ThreadLoop("deep", Throwable::printStackTrace)) {
+      CompletableFuture.runAsync(CodecTest::checkDeepTree, loop).join();
+    }
+  }
+
+  private static void checkDeepTree() {
     Tree tree = new Tree.Leaf();
-    for (int depth = 0; depth < 600; depth++) {
+    for (int depth = 0; depth < 10_000; depth++) {
       tree = new Tree.Branch(tree, true);
     }
     byte[] bytes = Codec.encode(tree);

@@ -1,5 +1,6 @@
 package io.tidemark.runtime.system;
 
+import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Loop;
 import java.time.Duration;
 import java.util.PriorityQueue;
@@ -10,9 +11,6 @@ import java.util.function.Consumer;
 
 /** A loop on a thread of its own. Adding a task takes no lock. */
 public final class ThreadLoop implements Loop, AutoCloseable {
-  /** Deep plans are walked by recursion. Only the pages in use take memory. */
-  private static final long STACK_BYTES = 64L << 20;
-
   private record Timer(long dueNanos, long order, Runnable task) implements Comparable<Timer> {
     @Override
     public int compareTo(Timer other) {
@@ -32,7 +30,8 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   /** Starts the thread. The first task that throws ends it and is reported to {@code onFailure}. */
   public ThreadLoop(String name, Consumer<Throwable> onFailure) {
     this.onFailure = onFailure;
-    thread = Thread.ofPlatform().name(name).daemon().stackSize(STACK_BYTES).unstarted(this::run);
+    thread =
+        Thread.ofPlatform().name(name).daemon().stackSize(Codec.STACK_BYTES).unstarted(this::run);
     thread.start();
   }
 

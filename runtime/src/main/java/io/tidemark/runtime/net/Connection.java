@@ -1,0 +1,148 @@
+package io.tidemark.runtime.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One socket to a peer, from its hello to its end. It lives on its {@link Link}'s loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures end in exceptionCaught or a closed socket.
+final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+  /** How a connection ended. */
+  enum End {
+    UNREACHABLE,
+    REFUSED,
+    BROKEN
+  }
+
+  /**
+   * The kernel would wait ever longer between attempts. A new attempt notices a healed link sooner.
+   */
+  private static final int CONNECT_TIMEOUT_MILLIS = 900;
+
+  private static final long TICK_MILLIS = 250;
+
+  private final Hello hello;
+  private final Outbox outbox;
+  private final BiConsumer<End, String> onEnd;
+  private @Nullable ChannelHandlerContext context;
+  private boolean welcomed;
+  private boolean ended;
+  private boolean awaitingReceipt = true;
+  private int silentTicks;
+
+  Connection(Hello hello, Outbox outbox, BiConsumer<End, String> onEnd) {
+    this.hello = hello;
+    this.outbox = outbox;
+    this.onEnd = onEnd;
+  }
+
+  void open(Sockets sockets, EventLoop loop, InetSocketAddress address) {
+    if (ended || address.isUnresolved()) {
+      close("unknown host " + address.getHostString());
+      return;
+    }
+    sockets
+        .client(loop)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .handler(this)
+        .connect(address)
+        .addListener(connected -> {
+          if (!connected.isSuccess()) {
+            close(String.valueOf(connected.cause().getMessage()));
+          }
+        });
+  }
+
+  /** Writes waiting messages for as long as the socket takes them. */
+  void flush() {
+    if (context == null || !welcomed) {
+      return;
+    }
+    while (!ended && !outbox.isEmpty() && context.channel().isWritable()) {
+      awaitingReceipt = true;
+      context.writeAndFlush(outbox.takeChunk(context.alloc()), context.voidPromise());
+    }
+  }
+
+  void close(String reason) {
+    end(welcomed ? End.BROKEN : End.UNREACHABLE, reason);
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    context.pipeline().addFirst(Hello.newFrameDecoder());
+    context.writeAndFlush(hello.toFrame());
+    var ticks =
+        context
+            .executor()
+            .scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    context.channel().closeFuture().addListener(_ -> ticks.cancel(false));
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+    awaitingReceipt = false;
+    silentTicks = 0;
+    if (welcomed) {
+      return;
+    }
+    if (bytes.isReadable()) {
+      end(End.REFUSED, bytes.toString(StandardCharsets.UTF_8));
+    } else {
+      welcomed = true;
+      context.pipeline().remove(LengthFieldBasedFrameDecoder.class);
+      flush();
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (context.channel().isWritable()) {
+      // Netty calls this from inside a write, where another would not be flushed.
+      context.executor().execute(this::flush);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    close("the peer closed the connection");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    close(cause.toString());
+  }
+
+  /** Counts ticks rather than time, so that a pause of this process is not blamed on the peer. */
+  private void tick() {
+    boolean expectsReceipt = awaitingReceipt || !outbox.isEmpty();
+    Duration patience = Traffic.of(hello.channel()).patience;
+    if (expectsReceipt && ++silentTicks * TICK_MILLIS > patience.toMillis()) {
+      close("the peer has read nothing for " + patience.toMillis() + " ms");
+    }
+  }
+
+  private void end(End end, String reason) {
+    if (!ended) {
+      ended = true;
+      if (context != null) {
+        context.close();
+      }
+      onEnd.accept(end, reason);
+    }
+  }
+}

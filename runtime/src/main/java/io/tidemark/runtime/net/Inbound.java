@@ -1,0 +1,55 @@
+package io.tidemark.runtime.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.tidemark.runtime.Receivers;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads an accepted connection's messages, and sends back a byte now and then to show that it does.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures end in exceptionCaught or a closed socket.
+final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
+  private static final long RECEIPT_DELAY_MILLIS = 200;
+
+  private final Hello hello;
+  private final FrameReader frames;
+  private boolean receiptDue;
+
+  Inbound(Hello hello, Receivers receivers) {
+    this.hello = hello;
+    frames =
+        new FrameReader((body, attachments) ->
+            receivers.deliver(hello.from(), hello.channel(), body, attachments));
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+    frames.read(bytes);
+    if (!receiptDue) {
+      receiptDue = true;
+      context
+          .executor()
+          .schedule(() -> sendReceipt(context), RECEIPT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.error("Closing the {} connection from {}", hello.channel(), hello.from(), cause);
+    }
+    context.close();
+  }
+
+  private void sendReceipt(ChannelHandlerContext context) {
+    receiptDue = false;
+    context.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
+  }
+}

@@ -1,0 +1,124 @@
+package io.tidemark.runtime.net;
+
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The way to one peer on one channel. It connects whenever messages wait and it has no connection.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The scheduled task cannot fail.
+final class Link {
+  private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+
+  private final Sockets sockets;
+  private final Hello hello;
+  private final EventLoop loop;
+  private final Outbox outbox;
+  private final AtomicBoolean flushDue = new AtomicBoolean();
+  private final AtomicBoolean overflowing = new AtomicBoolean();
+  private Address address;
+  private @Nullable Connection connection;
+  private boolean resting;
+  private String lastFailure = "";
+
+  Link(Sockets sockets, Hello hello, Address address) {
+    Traffic traffic = Traffic.of(hello.channel());
+    this.sockets = sockets;
+    this.hello = hello;
+    this.address = address;
+    loop = sockets.nextLoop(traffic);
+    outbox = new Outbox(traffic.maxWaitingBytes);
+  }
+
+  /** Safe from any thread. */
+  void send(Frame frame) {
+    if (!outbox.offer(frame)) {
+      if (overflowing.compareAndSet(false, true)) {
+        LOG.warn(
+            "Dropping {} messages to {}: too many bytes wait for it", hello.channel(), hello.to());
+      }
+    } else if (flushDue.compareAndSet(false, true)) {
+      onLoop(this::flush);
+    }
+  }
+
+  /** Safe from any thread. */
+  void moveTo(Address newAddress) {
+    onLoop(() -> {
+      address = newAddress;
+      if (connection != null) {
+        connection.close("it moved to " + newAddress);
+      }
+    });
+  }
+
+  private void flush() {
+    flushDue.set(false);
+    if (connection != null) {
+      connection.flush();
+    } else if (!resting && !outbox.isEmpty()) {
+      connect();
+    }
+    if (outbox.isEmpty()) {
+      overflowing.setRelease(false);
+    }
+  }
+
+  private void connect() {
+    Address target = address;
+    var attempt = new Connection(hello, outbox, (end, reason) -> ended(target, end, reason));
+    connection = attempt;
+    // A slow name server must not hold up the loop's other connections.
+    Thread.startVirtualThread(() -> {
+      InetSocketAddress resolved = target.resolve();
+      onLoop(() -> attempt.open(sockets, loop, resolved));
+    });
+  }
+
+  private void ended(Address target, Connection.End end, String reason) {
+    connection = null;
+    if (end == Connection.End.BROKEN || !target.equals(address)) {
+      outbox.rewind();
+    } else {
+      outbox.clear();
+    }
+    if (loop.isShuttingDown()) {
+      return;
+    }
+    if (!reason.equals(lastFailure)) {
+      lastFailure = reason;
+      (end == Connection.End.REFUSED ? LOG.atWarn() : LOG.atInfo())
+          .log("No {} connection to {} at {}: {}", hello.channel(), hello.to(), target, reason);
+    }
+    resting = true;
+    loop.schedule(
+        () -> {
+          resting = false;
+          flush();
+        },
+        restMillisAfter(end),
+        TimeUnit.MILLISECONDS);
+  }
+
+  private static long restMillisAfter(Connection.End end) {
+    return switch (end) {
+      case BROKEN -> 0;
+      case UNREACHABLE -> 50;
+      case REFUSED -> 1000;
+    };
+  }
+
+  private void onLoop(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException closed) {
+      LOG.trace("The network is closed", closed);
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package io.tidemark.runtime.net;
+
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.socket.SocketChannel;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Receivers;
+import io.tidemark.types.NodeId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+
+/**
+ * Messages over TCP. A node listens on one port, and opens one connection for each peer and channel
+ * that it sends to. A message is encoded on the sender's thread, except for its large byte arrays,
+ * which are copied once on each side, on the channel's own threads.
+ */
+public final class NettyNetwork implements Network, AutoCloseable {
+  private final String clusterId;
+  private final NodeId self;
+  private final Address advertised;
+  private final Sockets sockets = new Sockets();
+  private final Receivers receivers = new Receivers();
+  private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
+
+  /**
+   * Starts listening.
+   *
+   * @param advertised where others reach this node; port 0 stands for the one that it listens on
+   * @throws UncheckedIOException if the port cannot be had
+   */
+  public NettyNetwork(String clusterId, NodeId self, Address listen, Address advertised) {
+    this.clusterId = clusterId;
+    this.self = self;
+    var bound =
+        sockets
+            .server()
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel socket) {
+                    socket
+                        .pipeline()
+                        .addLast(
+                            Hello.newFrameDecoder(),
+                            new Greeter(sockets, receivers, NettyNetwork.this::admit));
+                  }
+                })
+            .bind(listen.resolve())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      sockets.close();
+      throw new UncheckedIOException(
+          "cannot listen on " + listen + ": " + bound.cause(), new IOException(bound.cause()));
+    }
+    int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    this.advertised = advertised.port() == 0 ? new Address(advertised.host(), port) : advertised;
+  }
+
+  /** Returns where others reach this node. */
+  public Address address() {
+    return advertised;
+  }
+
+  @Override
+  public NodeId self() {
+    return self;
+  }
+
+  @Override
+  public void introduce(NodeId node, String address) {
+    introduce(node, Address.parse(address));
+  }
+
+  @Override
+  public void send(NodeId to, Channel channel, Object message) {
+    if (to.equals(self)) {
+      receivers.deliver(self, channel, message);
+      return;
+    }
+    Peer peer = peers.get(to);
+    if (peer != null) {
+      peer.link(channel).send(new Frame(message));
+    }
+  }
+
+  @Override
+  public <M> void listen(
+      Channel channel, Class<M> type, Executor executor, BiConsumer<NodeId, M> receiver) {
+    receivers.add(channel, type, executor, receiver);
+  }
+
+  @Override
+  public void close() {
+    sockets.close();
+  }
+
+  private void introduce(NodeId node, Address address) {
+    peers.computeIfAbsent(node, _ -> new Peer(node, address)).moveTo(address);
+  }
+
+  private void admit(Hello hello) {
+    if (!hello.clusterId().equals(clusterId)) {
+      throw new IllegalArgumentException(
+          "this node belongs to cluster " + clusterId + ", not " + hello.clusterId());
+    }
+    if (!hello.to().equals(self)) {
+      throw new IllegalArgumentException("this node is " + self + ", not " + hello.to());
+    }
+    introduce(hello.from(), hello.address());
+  }
+
+  private final class Peer {
+    private final NodeId id;
+    private final Map<Channel, Link> links = new ConcurrentHashMap<>();
+    private Address address;
+
+    Peer(NodeId id, Address address) {
+      this.id = id;
+      this.address = address;
+    }
+
+    Link link(Channel channel) {
+      Link link = links.get(channel);
+      return link == null ? addLink(channel) : link;
+    }
+
+    synchronized void moveTo(Address newAddress) {
+      if (!newAddress.equals(address)) {
+        address = newAddress;
+        links.values().forEach(link -> link.moveTo(newAddress));
+      }
+    }
+
+    private synchronized Link addLink(Channel channel) {
+      return links.computeIfAbsent(
+          channel,
+          _ -> new Link(sockets, new Hello(clusterId, self, advertised, id, channel), address));
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.tidemark.runtime.net;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.tidemark.runtime.Codec;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+
+/** The network's threads and socket options, on epoll where it is available. */
+final class Sockets implements AutoCloseable {
+  /** Bytes pass through native buffers of this size, which stay in the CPU's cache. */
+  static final int CHUNK_BYTES = 256 << 10;
+
+  private final boolean epoll = Epoll.isAvailable();
+  private final Map<Traffic, EventLoopGroup> groups = new EnumMap<>(Traffic.class);
+
+  Sockets() {
+    for (Traffic traffic : Traffic.values()) {
+      String name = "net-" + traffic.name().toLowerCase(Locale.ROOT);
+      ThreadFactory threads =
+          task -> {
+            var thread = new FastThreadLocalThread(null, task, name, Codec.STACK_BYTES);
+            thread.setDaemon(true);
+            return thread;
+          };
+      groups.put(
+          traffic,
+          new MultiThreadIoEventLoopGroup(
+              traffic.threads,
+              threads,
+              epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()));
+    }
+  }
+
+  EventLoop nextLoop(Traffic traffic) {
+    return requireNonNull(groups.get(traffic)).next();
+  }
+
+  Bootstrap client(EventLoop loop) {
+    return new Bootstrap()
+        .group(loop)
+        .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
+        .disableResolver()
+        .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
+        .option(ChannelOption.TCP_NODELAY, true)
+        .option(ChannelOption.SO_KEEPALIVE, true);
+  }
+
+  ServerBootstrap server() {
+    return new ServerBootstrap()
+        .group(nextLoop(Traffic.CONTROL))
+        .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
+        .childOption(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new AdaptiveRecvByteBufAllocator(1024, 4096, CHUNK_BYTES))
+        .childOption(ChannelOption.TCP_NODELAY, true)
+        .childOption(ChannelOption.SO_KEEPALIVE, true);
+  }
+
+  @Override
+  public void close() {
+    groups.values().stream()
+        .map(group -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS))
+        .toList()
+        .forEach(done -> done.awaitUninterruptibly(2, TimeUnit.SECONDS));
+  }
+}

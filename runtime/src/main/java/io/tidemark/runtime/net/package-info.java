@@ -1,0 +1,5 @@
+/** The real network, on Netty. */
+@NullMarked
+package io.tidemark.runtime.net;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,143 @@
+package io.tidemark.runtime.system;
+
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Disk;
+import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Platform;
+import io.tidemark.runtime.net.Address;
+import io.tidemark.runtime.net.NettyNetwork;
+import io.tidemark.types.NodeId;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The real world, for one node. */
+public final class SystemPlatform implements Platform, AutoCloseable {
+  /** The process's exit status after {@link #halt}: EX_SOFTWARE. */
+  public static final int HALT_STATUS = 70;
+
+  private static final Logger LOG = LoggerFactory.getLogger(SystemPlatform.class);
+
+  /**
+   * Who a node is and where it lives. Addresses are {@code host:port}.
+   *
+   * @param advertisedAddress where others reach it; port 0 stands for the one that it listens on
+   */
+  public record Settings(
+      NodeId node,
+      String clusterId,
+      String listenAddress,
+      String advertisedAddress,
+      Path dataFolder) {
+    public Settings {
+      for (String name : List.of(node.name(), clusterId)) {
+        if (!name.matches("\\S{1,255}")) {
+          throw new IllegalArgumentException(
+              "a node's name and a cluster's id have 1 to 255 characters and no spaces, unlike \""
+                  + name
+                  + "\"");
+        }
+      }
+    }
+  }
+
+  private final Clock clock = new SystemClock();
+  private final SecureRandom seeds = new SecureRandom();
+  private final Queue<ThreadLoop> loops = new ConcurrentLinkedQueue<>();
+  private final Consumer<Throwable> onHalt;
+  private final DataFolder folder;
+  private final NettyNetwork network;
+
+  /**
+   * Locks the data folder and starts listening. A halt ends the process.
+   *
+   * @throws IllegalStateException if the folder is in use or belongs to another node
+   * @throws UncheckedIOException if the folder or the port cannot be had
+   */
+  public SystemPlatform(Settings settings) {
+    this(settings, _ -> Runtime.getRuntime().halt(HALT_STATUS));
+  }
+
+  /** For a node that shares its process, and so must be stopped in some other way when it halts. */
+  public SystemPlatform(Settings settings, Consumer<Throwable> onHalt) {
+    this.onHalt = onHalt;
+    Address listen = Address.parse(settings.listenAddress());
+    Address advertised = Address.parse(settings.advertisedAddress());
+    folder =
+        new DataFolder(
+            settings.dataFolder(),
+            new Identity(Identity.FORMAT, settings.clusterId(), settings.node().name()));
+    try {
+      network = new NettyNetwork(settings.clusterId(), settings.node(), listen, advertised);
+    } catch (RuntimeException e) {
+      folder.close();
+      throw e;
+    }
+  }
+
+  /** Returns where others reach this node, as {@code host:port}. */
+  public String address() {
+    return network.address().toString();
+  }
+
+  @Override
+  public Clock clock() {
+    return clock;
+  }
+
+  @Override
+  public Network network() {
+    return network;
+  }
+
+  @Override
+  public Disk disk() {
+    return folder.disk();
+  }
+
+  @Override
+  public Loop newLoop(String name) {
+    var loop = new ThreadLoop(name, this::halt);
+    loops.add(loop);
+    return loop;
+  }
+
+  @Override
+  public Loop newBulkLoop(String name) {
+    Loop loop = newLoop(name);
+    loop.execute(ThreadPriority::lower);
+    return loop;
+  }
+
+  @Override
+  public RandomGenerator newRandom() {
+    return new SplittableRandom(seeds.nextLong());
+  }
+
+  @Override
+  public void halt(Throwable cause) {
+    try {
+      LOG.error("Node {} stops, because its state can no longer be trusted", network.self(), cause);
+    } finally {
+      onHalt.accept(cause);
+    }
+  }
+
+  /**
+   * Stops the network and the loops, without running their waiting tasks, and unlocks the folder.
+   */
+  @Override
+  public void close() {
+    network.close();
+    loops.forEach(ThreadLoop::close);
+    folder.close();
+  }
+}
