@@ -1,28 +1,151 @@
 package io.tidemark.gateway;
 
+import static java.util.Objects.requireNonNull;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.client.Cluster;
+import io.tidemark.gateway.planning.PlanCache;
+import io.tidemark.gateway.session.Services;
+import io.tidemark.gateway.wire.Connection;
+import io.tidemark.gateway.wire.Registry;
 import io.tidemark.plan.Relation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves a cluster's SQL over the PostgreSQL protocol. */
 public final class Gateway implements AutoCloseable {
-  private Gateway() {}
+  private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+  private static final long PLANNER_STACK_BYTES = 16 << 20;
+
+  /** A read that fills its buffer is followed by another, so even the smallest fits a query. */
+  private static final int LEAST_READ_BYTES = 1024;
+
+  private static final int MOST_READ_BYTES = 64 << 10;
+  private static final WriteBufferWaterMark UNSENT_BYTES =
+      new WriteBufferWaterMark(64 << 10, 128 << 10);
+
+  private final EventLoopGroup loops;
+  private final ExecutorService background;
+  private final ChannelFuture listening;
+
+  private Gateway(
+      Cluster cluster,
+      InetSocketAddress address,
+      int threads,
+      Consumer<Relation.Source> validateSource) {
+    boolean epoll = Epoll.isAvailable();
+    loops =
+        new MultiThreadIoEventLoopGroup(
+            threads,
+            new DefaultThreadFactory("gateway"),
+            epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    // At least two, so that one enormous statement does not hold up all planning.
+    background =
+        Executors.newFixedThreadPool(
+            Math.max(2, threads),
+            Thread.ofPlatform()
+                .name("planner-", 1)
+                .stackSize(PLANNER_STACK_BYTES)
+                .daemon()
+                .factory());
+    Function<Relation.Source, CompletableFuture<?>> validation =
+        source ->
+            CompletableFuture.runAsync(
+                () -> validateSource.accept(source), Thread::startVirtualThread);
+    Map<Executor, Services> services = new HashMap<>();
+    loops.forEach(loop ->
+        services.put(
+            loop, new Services(cluster, new PlanCache(background), background, validation)));
+    listening =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(
+                    LEAST_READ_BYTES, LEAST_READ_BYTES, MOST_READ_BYTES))
+            .childHandler(new Acceptor(services))
+            .bind(address)
+            .awaitUninterruptibly();
+  }
 
   /**
    * Starts listening.
    *
    * @param validateSource throws a {@link SqlException} if a new source's options are wrong. It may
    *     block.
+   * @throws UncheckedIOException if the address cannot be bound
    */
   public static Gateway start(
       Cluster cluster,
       InetSocketAddress address,
       int threads,
       Consumer<Relation.Source> validateSource) {
-    return new Gateway();
+    Gateway gateway = new Gateway(cluster, address, threads, validateSource);
+    if (!gateway.listening.isSuccess()) {
+      gateway.close();
+      throw new UncheckedIOException(
+          "cannot serve SQL on " + address, new IOException(gateway.listening.cause()));
+    }
+    if (!gateway.address().getAddress().isLoopbackAddress()) {
+      LOG.warn("SQL is served on {} without passwords or encryption", address);
+    }
+    return gateway;
   }
 
+  public InetSocketAddress address() {
+    return (InetSocketAddress) listening.channel().localAddress();
+  }
+
+  /** Closes all connections, which rolls back their transactions. */
   @Override
-  public void close() {}
+  public void close() {
+    loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    background.shutdownNow();
+  }
+
+  private static final class Acceptor extends ChannelInitializer<Channel> {
+    private final Map<Executor, Services> servicesByLoop;
+    private final Registry registry = new Registry();
+
+    Acceptor(Map<Executor, Services> servicesByLoop) {
+      this.servicesByLoop = servicesByLoop;
+    }
+
+    @Override
+    protected void initChannel(Channel channel) {
+      Services services = requireNonNull(servicesByLoop.get(channel.eventLoop()));
+      channel.pipeline().addLast(new Connection(channel, services, registry));
+    }
+  }
 }

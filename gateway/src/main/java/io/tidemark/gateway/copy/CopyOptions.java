@@ -1,0 +1,85 @@
+package io.tidemark.gateway.copy;
+
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeSet;
+
+/** The options of one COPY, with PostgreSQL's defaults. */
+public record CopyOptions(
+    boolean csv, boolean header, byte delimiter, byte quote, byte escape, byte[] nullText) {
+  private static final List<String> KNOWN =
+      List.of("format", "header", "delimiter", "null", "quote", "escape", "encoding", "freeze");
+
+  /** Checks the options as they were written. */
+  public static CopyOptions of(Map<String, String> options) {
+    for (String name : new TreeSet<>(options.keySet())) {
+      if (!KNOWN.contains(name)) {
+        throw SqlException.unsupported("the COPY option " + name);
+      }
+    }
+    if (!options.getOrDefault("encoding", "utf8").matches("(?i)utf-?8")) {
+      throw SqlException.unsupported("COPY in an encoding other than UTF8");
+    }
+    boolean csv = isCsv(options.getOrDefault("format", "text"));
+    if (!csv && (options.containsKey("quote") || options.containsKey("escape"))) {
+      throw SqlException.unsupported("QUOTE or ESCAPE outside CSV mode");
+    }
+    byte delimiter = character(options, "delimiter", (byte) (csv ? ',' : '\t'));
+    byte quote = character(options, "quote", (byte) '"');
+    String nullText = options.getOrDefault("null", csv ? "" : "\\N");
+    if (csv ? delimiter == quote : Character.toString(delimiter).matches("[\\\\.a-z0-9]")) {
+      throw invalid("COPY delimiter cannot be \"" + (char) delimiter + "\"");
+    }
+    if (nullText.chars().anyMatch(c -> c == delimiter || c == '\n' || c == '\r')) {
+      throw invalid("COPY null representation cannot hold the delimiter or a line break");
+    }
+    return new CopyOptions(
+        csv,
+        hasHeader(options.getOrDefault("header", "false")),
+        delimiter,
+        quote,
+        character(options, "escape", quote),
+        nullText.getBytes(StandardCharsets.UTF_8));
+  }
+
+  boolean meansNull(byte[] bytes, int from, int to) {
+    return Arrays.equals(bytes, from, to, nullText, 0, nullText.length);
+  }
+
+  private static boolean isCsv(String format) {
+    return switch (format.toLowerCase(Locale.ROOT)) {
+      case "csv" -> true;
+      case "text" -> false;
+      case "binary" -> throw SqlException.unsupported("COPY in binary format");
+      default -> throw invalid("COPY format \"" + format + "\" not recognized");
+    };
+  }
+
+  private static boolean hasHeader(String value) {
+    return switch (value.toLowerCase(Locale.ROOT)) {
+      case "", "true", "on", "1" -> true;
+      case "false", "off", "0" -> false;
+      default -> throw SqlException.unsupported("COPY with HEADER " + value);
+    };
+  }
+
+  private static byte character(Map<String, String> options, String name, byte otherwise) {
+    String value = options.get(name);
+    if (value == null) {
+      return otherwise;
+    }
+    if (!value.matches("[\\p{ASCII}&&[^\\r\\n]]")) {
+      throw invalid("COPY " + name + " must be a single one-byte character, and no line break");
+    }
+    return (byte) value.charAt(0);
+  }
+
+  private static SqlException invalid(String message) {
+    return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
+  }
+}

@@ -1,0 +1,162 @@
+package io.tidemark.gateway.copy;
+
+import io.tidemark.plan.Relation;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Turns the data of COPY FROM, in chunks that may end anywhere, into batches of a table's rows. */
+public final class CopyReader {
+  private static final int BATCH_ROWS = 1024;
+  private static final int MAX_LINE_BYTES = 16 << 20;
+
+  private final CopyOptions options;
+  private final Relation.Table table;
+  private final List<Integer> columns;
+  private final Consumer<Batch> sink;
+  private final FieldSplitter splitter;
+  private final Vector[] vectors;
+  private int batchRows;
+  private long rowCount;
+
+  private byte[] line = new byte[256];
+  private int length;
+  private long linesRead;
+  private boolean quoted;
+  private boolean escaped;
+  private boolean afterCarriageReturn;
+  private boolean sawEndMarker;
+
+  /**
+   * Makes a reader.
+   *
+   * @param columns the table's columns that the data holds; the others become NULL
+   */
+  public CopyReader(
+      CopyOptions options, Relation.Table table, List<Integer> columns, Consumer<Batch> sink) {
+    this.options = options;
+    this.table = table;
+    this.columns = columns;
+    this.sink = sink;
+    splitter = new FieldSplitter(options);
+    vectors = Batch.vectorsOf(table.types());
+  }
+
+  static boolean isEndMarker(byte[] bytes, int from, int to) {
+    return to - from == 2 && bytes[from] == '\\' && bytes[from + 1] == '.';
+  }
+
+  public int columnCount() {
+    return columns.size();
+  }
+
+  public long rowCount() {
+    return rowCount;
+  }
+
+  public void read(byte[] chunk) {
+    for (int i = 0; i < chunk.length && !sawEndMarker; i++) {
+      byte b = chunk[i];
+      boolean breaksLine = (b == '\n' || b == '\r') && !quoted && !escaped;
+      if (!breaksLine) {
+        append(b);
+      } else if (b == '\r' || !afterCarriageReturn) {
+        endLine();
+      }
+      afterCarriageReturn = breaksLine && b == '\r';
+    }
+  }
+
+  /** Reads a last line that has no line break, and hands over the remaining rows. */
+  public void finish() {
+    if (quoted) {
+      throw badLine(SqlState.BAD_COPY_FILE_FORMAT, "unterminated CSV quoted field", linesRead + 1);
+    }
+    if (length > 0) {
+      endLine();
+    }
+    flush();
+  }
+
+  private void append(byte b) {
+    if (length == line.length) {
+      if (length >= MAX_LINE_BYTES) {
+        throw badLine(SqlState.PROGRAM_LIMIT_EXCEEDED, "line exceeds 16 MiB", linesRead + 1);
+      }
+      line = Arrays.copyOf(line, 2 * length);
+    }
+    line[length++] = b;
+    if (escaped) {
+      escaped = false;
+    } else if (!options.csv()) {
+      escaped = b == '\\';
+    } else if (b == options.quote()) {
+      quoted = !quoted;
+    } else {
+      escaped = quoted && b == options.escape();
+    }
+  }
+
+  private void endLine() {
+    linesRead++;
+    sawEndMarker = isEndMarker(line, 0, length);
+    if (!sawEndMarker && !(options.header() && linesRead == 1)) {
+      try {
+        addRow(splitter.split(line, length));
+      } catch (SqlException e) {
+        throw badLine(e.state(), e.getMessage(), linesRead);
+      }
+    }
+    length = 0;
+    if (batchRows == BATCH_ROWS) {
+      flush();
+    }
+  }
+
+  private void addRow(BytesVector fields) {
+    if (fields.size != columns.size()) {
+      throw new SqlException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          fields.size > columns.size()
+              ? "extra data after last expected column"
+              : "missing data for column \"%s\"".formatted(column(fields.size).name()));
+    }
+    for (int i = 0; i < fields.size; i++) {
+      if (!fields.isNull(i)) {
+        Vector into = vectors[columns.get(i)];
+        TextFormat.parse(column(i).type(), fields.data, fields.starts[i], fields.lengths[i], into);
+      }
+    }
+    batchRows++;
+    rowCount++;
+    for (Vector vector : vectors) {
+      if (vector.size < batchRows) {
+        vector.addNull();
+      }
+    }
+  }
+
+  private Column column(int field) {
+    return table.columns().get(columns.get(field));
+  }
+
+  private void flush() {
+    if (batchRows > 0) {
+      sink.accept(new Batch(vectors, batchRows));
+      Arrays.stream(vectors).forEach(Vector::clear);
+      batchRows = 0;
+    }
+  }
+
+  private SqlException badLine(SqlState state, String message, long number) {
+    return new SqlException(
+        state, "%s (COPY %s, line %d)".formatted(message, table.name(), number));
+  }
+}

@@ -1,0 +1,101 @@
+package io.tidemark.gateway.copy;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Column;
+import io.tidemark.types.text.TextFormat;
+import java.util.List;
+
+/** Writes the lines of COPY TO. */
+public final class CopyWriter {
+  /** The characters that text format writes as a backslash and the letter at the same place. */
+  static final String CONTROLS = "\b\f\n\r\t\u000b";
+
+  static final String CONTROL_LETTERS = "bfnrtv";
+
+  private final CopyOptions options;
+  private final List<Column> columns;
+  private final BytesVector fields = new BytesVector();
+
+  public CopyWriter(CopyOptions options, List<Column> columns) {
+    this.options = options;
+    this.columns = columns;
+  }
+
+  public int columnCount() {
+    return columns.size();
+  }
+
+  public boolean hasHeader() {
+    return options.header();
+  }
+
+  public void writeHeader(ByteBuf out) {
+    fields.clear();
+    columns.forEach(column -> fields.add(column.name()));
+    writeLine(out);
+  }
+
+  public void writeRow(Batch batch, int row, ByteBuf out) {
+    fields.clear();
+    for (int i = 0; i < columns.size(); i++) {
+      TextFormat.format(columns.get(i).type(), batch.column(i), row, fields);
+    }
+    writeLine(out);
+  }
+
+  private void writeLine(ByteBuf out) {
+    for (int i = 0; i < fields.size; i++) {
+      if (i > 0) {
+        out.writeByte(options.delimiter());
+      }
+      if (fields.isNull(i)) {
+        out.writeBytes(options.nullText());
+      } else if (options.csv()) {
+        writeCsv(fields.starts[i], fields.starts[i] + fields.lengths[i], out);
+      } else {
+        writeText(fields.starts[i], fields.starts[i] + fields.lengths[i], out);
+      }
+    }
+    out.writeByte('\n');
+  }
+
+  private void writeText(int from, int to, ByteBuf out) {
+    for (int at = from; at < to; at++) {
+      byte b = fields.data[at];
+      int control = b < ' ' ? CONTROLS.indexOf(b) : -1;
+      if (control >= 0 || b == '\\' || b == options.delimiter()) {
+        out.writeByte('\\');
+      }
+      out.writeByte(control >= 0 ? CONTROL_LETTERS.charAt(control) : b);
+    }
+  }
+
+  private void writeCsv(int from, int to, ByteBuf out) {
+    if (!needsQuotes(from, to)) {
+      out.writeBytes(fields.data, from, to - from);
+      return;
+    }
+    out.writeByte(options.quote());
+    for (int at = from; at < to; at++) {
+      byte b = fields.data[at];
+      if (b == options.quote() || b == options.escape()) {
+        out.writeByte(options.escape());
+      }
+      out.writeByte(b);
+    }
+    out.writeByte(options.quote());
+  }
+
+  private boolean needsQuotes(int from, int to) {
+    for (int at = from; at < to; at++) {
+      byte b = fields.data[at];
+      if (b == options.delimiter() || b == options.quote() || b == '\n' || b == '\r') {
+        return true;
+      }
+    }
+    return options.meansNull(fields.data, from, to)
+        || (fields.size == 1 && CopyReader.isEndMarker(fields.data, from, to));
+  }
+}

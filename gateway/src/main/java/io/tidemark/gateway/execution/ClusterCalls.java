@@ -1,0 +1,114 @@
+package io.tidemark.gateway.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.client.Cluster;
+import io.tidemark.gateway.planning.ClusterCall;
+import io.tidemark.gateway.session.Planning;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.query.Cursor;
+import io.tidemark.query.PreparedQuery;
+import io.tidemark.query.QueryContext;
+import io.tidemark.query.Step;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a SELECT that pins an epoch, releases one or waits for an offset. */
+final class ClusterCalls {
+  private final Session session;
+  private final Planning planning;
+  private final Cluster cluster;
+  private final List<Vector> parameters;
+
+  private ClusterCalls(Session session, Planning planning, Vector[] parameters) {
+    this.session = session;
+    this.planning = planning;
+    this.parameters = new ArrayList<>(List.of(parameters));
+    cluster = session.services().cluster();
+  }
+
+  static Execution start(Session session, Planning planning, Vector[] parameters) {
+    return new ClusterCalls(session, planning, parameters).goOn(planning.plan().calls().iterator());
+  }
+
+  private Execution goOn(Iterator<ClusterCall> calls) {
+    if (!calls.hasNext()) {
+      return new Reading(requireNonNull(planning.plan().query()).open(context()));
+    }
+    ClusterCall call = calls.next();
+    Function<@Nullable Object, Execution> withResult =
+        result -> {
+          parameters.add(
+              TextFormat.parse(call.resultType(), result == null ? null : result.toString()));
+          return goOn(calls);
+        };
+    Vector[] arguments = evaluate(call.arguments());
+    if (Arrays.stream(arguments).anyMatch(argument -> argument.isNull(0))) {
+      return withResult.apply(null);
+    }
+    return switch (call.kind()) {
+      case PIN_EPOCH -> Pending.after(pin(), _ -> withResult.apply(planning.snapshot().epoch()));
+      case RELEASE_EPOCH -> Pending.after(cluster.release(number(arguments[0])), withResult::apply);
+      case WAIT_FOR_OFFSET ->
+          Pending.afterCancellable(waitForOffset(arguments), _ -> withResult.apply(true));
+    };
+  }
+
+  private CompletableFuture<Void> pin() {
+    if (session.inBlock()) {
+      session.transaction().keep(planning.snapshot());
+    }
+    planning.holdEpoch();
+    return cluster.pin(planning.snapshot());
+  }
+
+  /** Neither keeps nor holds an epoch: the point of waiting is to read a later one. */
+  private CompletableFuture<Void> waitForOffset(Vector[] arguments) {
+    if (session.transaction().snapshot() != null) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "wait_for_offset() must come before a transaction's first query, which fixes its epoch");
+    }
+    planning.close();
+    return cluster.waitForOffset(
+        ((BytesVector) arguments[0]).text(0), (int) number(arguments[1]), number(arguments[2]));
+  }
+
+  /** Returns the one row of a query that reads no table, and so never has to wait. */
+  private Vector[] evaluate(PreparedQuery row) {
+    try (Cursor cursor = row.open(context())) {
+      Step step = cursor.next();
+      if (!(step instanceof Step.Rows(Batch batch))) {
+        throw new InvariantViolation("a row of constants gave " + step);
+      }
+      return Arrays.stream(batch.columns()).map(ClusterCalls::copyOfFirst).toArray(Vector[]::new);
+    }
+  }
+
+  private static Vector copyOfFirst(Vector column) {
+    Vector copy = column instanceof BytesVector ? new BytesVector() : new LongVector();
+    copy.addFrom(column, 0);
+    return copy;
+  }
+
+  private QueryContext context() {
+    return Reads.context(planning.snapshot(), parameters.toArray(Vector[]::new));
+  }
+
+  private static long number(Vector argument) {
+    return ((LongVector) argument).values[0];
+  }
+}

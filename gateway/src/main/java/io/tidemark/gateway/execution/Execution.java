@@ -1,0 +1,28 @@
+package io.tidemark.gateway.execution;
+
+import io.tidemark.query.Cursor;
+import io.tidemark.query.Step;
+
+/** One running statement. The connection pulls it forward, as far as its client reads. */
+public interface Execution extends Cursor {
+  /** Returns the command tag of the finished statement, given how many rows the client got. */
+  String tag(long rowsSent);
+
+  @Override
+  default void close() {}
+
+  /** Returns a statement that is already over. */
+  static Execution done(String tag) {
+    return new Execution() {
+      @Override
+      public Step next() {
+        return Step.DONE;
+      }
+
+      @Override
+      public String tag(long rowsSent) {
+        return tag;
+      }
+    };
+  }
+}

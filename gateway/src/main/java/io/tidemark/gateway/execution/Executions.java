@@ -1,0 +1,115 @@
+package io.tidemark.gateway.execution;
+
+import io.tidemark.gateway.copy.CopyOptions;
+import io.tidemark.gateway.copy.CopyWriter;
+import io.tidemark.gateway.planning.Plan;
+import io.tidemark.gateway.session.Planning;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.gateway.session.Setting;
+import io.tidemark.gateway.session.Variables;
+import io.tidemark.plan.Statement;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.Vector;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Starts planned statements. */
+public final class Executions {
+  private Executions() {}
+
+  /**
+   * Starts a statement.
+   *
+   * @param last whether the implicit transaction, if this is in one, is known to end with it
+   */
+  public static Execution start(
+      Session session, Planning planning, Vector[] parameters, boolean last) {
+    Plan plan = planning.plan();
+    if (session.transaction().deferredDdl() != null && !plan.endsTransaction()) {
+      throw Definitions.notAlone();
+    }
+    if (plan.query() == null || !plan.calls().isEmpty()) {
+      session.confirmations().expire();
+    }
+    return switch (plan.statement()) {
+      case Statement.Query _ when plan.calls().isEmpty() ->
+          new Reading(Reads.open(session, planning, parameters));
+      case Statement.Query _ -> ClusterCalls.start(session, planning, parameters);
+      case Statement.CopyOut copy -> {
+        CopyWriter writer = new CopyWriter(CopyOptions.of(copy.options()), copy.query().columns());
+        yield new CopyingOut(Reads.open(session, planning, parameters), writer);
+      }
+      case Statement.Write write -> Writes.start(session, planning, write, parameters, last);
+      case Statement.CopyIn copy -> Writes.copyIn(session, planning, copy);
+      case Statement.Ddl ddl -> Definitions.start(session, ddl);
+      case Statement.Begin begin -> {
+        session.begin(begin.readOnly());
+        yield Execution.done("BEGIN");
+      }
+      case Statement.Commit _ when session.status() == Session.Status.FAILED -> rollBack(session);
+      case Statement.Commit _ -> commit(session, () -> Execution.done("COMMIT"));
+      case Statement.Rollback _ -> rollBack(session);
+      case Statement.SetVariable set -> set(session, set);
+      case Statement.Show show ->
+          new Showing(session.variables().current().get(Setting.named(show.name())));
+      case Statement.Deallocate(var name) -> deallocate(session, name);
+      case Statement.DiscardAll _ -> discardAll(session);
+    };
+  }
+
+  /** Commits the session's transaction, and then goes on. */
+  public static Execution commit(Session session, Supplier<Execution> sequel) {
+    return Pending.after(
+        session.commit(),
+        _ -> {
+          session.committed();
+          return sequel.get();
+        });
+  }
+
+  private static Execution rollBack(Session session) {
+    if (session.changes().definitionsChanged()) {
+      throw SqlException.unsupported("rolling back CREATE, ALTER or DROP");
+    }
+    session.rollBack();
+    return Execution.done("ROLLBACK");
+  }
+
+  private static Execution set(Session session, Statement.SetVariable set) {
+    Variables variables = session.variables();
+    OptionalLong readEpoch = variables.current().readEpoch();
+    if (set.value() == null && set.name().equals("all")) {
+      variables.resetAll();
+    } else {
+      variables.set(Setting.named(set.name()), set.value(), set.local());
+    }
+    if (session.transaction().snapshot() != null
+        && !variables.current().readEpoch().equals(readEpoch)) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "read_epoch must be set before a transaction's first query");
+    }
+    return Execution.done(set.value() == null ? "RESET" : "SET");
+  }
+
+  private static Execution deallocate(Session session, @Nullable String name) {
+    if (name == null) {
+      session.statements().deallocateAll();
+      return Execution.done("DEALLOCATE ALL");
+    }
+    session.statements().deallocate(name);
+    return Execution.done("DEALLOCATE");
+  }
+
+  private static Execution discardAll(Session session) {
+    if (session.inBlock()) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+    }
+    session.statements().deallocateAll();
+    session.variables().resetAll();
+    return Execution.done("DISCARD ALL");
+  }
+}

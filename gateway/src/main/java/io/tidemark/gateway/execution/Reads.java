@@ -1,0 +1,60 @@
+package io.tidemark.gateway.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.client.Snapshot;
+import io.tidemark.gateway.session.Planning;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.query.Cursor;
+import io.tidemark.query.PreparedQuery;
+import io.tidemark.query.QueryContext;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.Vector;
+import java.time.Duration;
+
+/** Opens queries under the session's rules. */
+final class Reads {
+  private Reads() {}
+
+  static Cursor open(Session session, Planning planning, Vector[] parameters) {
+    PreparedQuery query = requireNonNull(planning.plan().query());
+    Snapshot snapshot = planning.snapshot();
+    if (session.transaction().hasWritten() && !query.reads().isEmpty()) {
+      throw SqlException.unsupported("a read after a write in the same transaction");
+    }
+    checkStaleness(query, snapshot, session.variables().current().maxStaleness());
+    if (session.inBlock()) {
+      session.transaction().keep(snapshot);
+    } else if (query.scans()) {
+      planning.holdEpoch();
+    }
+    return query.open(context(snapshot, parameters));
+  }
+
+  static QueryContext context(Snapshot snapshot, Vector[] parameters) {
+    return new QueryContext(
+        parameters,
+        snapshot,
+        snapshot.epoch(),
+        snapshot.timeMicros(),
+        snapshot.errors(),
+        snapshot::rows);
+  }
+
+  private static void checkStaleness(PreparedQuery query, Snapshot snapshot, Duration limit) {
+    if (limit.isZero()) {
+      return;
+    }
+    for (RelationId relation : query.reads()) {
+      Duration staleness = snapshot.staleness(relation);
+      if (staleness.compareTo(limit) > 0) {
+        throw new SqlException(
+            SqlState.CANNOT_CONNECT_NOW,
+            "\"%s\" trails its sources by more than max_staleness (%d ms)"
+                .formatted(snapshot.catalog().get(relation).name(), limit.toMillis()));
+      }
+    }
+  }
+}

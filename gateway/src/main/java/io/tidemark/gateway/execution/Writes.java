@@ -1,0 +1,100 @@
+package io.tidemark.gateway.execution;
+
+import io.tidemark.client.Snapshot;
+import io.tidemark.gateway.copy.CopyOptions;
+import io.tidemark.gateway.copy.CopyReader;
+import io.tidemark.gateway.session.OpenTransaction;
+import io.tidemark.gateway.session.Planning;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.query.QueryContext;
+import io.tidemark.query.Transaction;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.Vector;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** Runs INSERT, UPDATE, DELETE and COPY FROM. */
+final class Writes {
+  private Writes() {}
+
+  static Execution start(
+      Session session,
+      Planning planning,
+      Statement.Write write,
+      Vector[] parameters,
+      boolean last) {
+    checkWritable(session);
+    Snapshot snapshot = planning.snapshot();
+    Catalog catalog = snapshot.catalog();
+    QueryContext context = Reads.context(snapshot, parameters);
+    Executor background = session.services().background();
+    OpenTransaction transaction = session.transaction();
+    if (last && !session.inBlock() && !transaction.hasWritten()) {
+      // On its own, a statement runs on the latest state and cannot conflict.
+      planning.holdEpoch();
+      return Pending.afterCancellable(
+          startOn(background, () -> Transaction.autocommit(write, catalog, context, background)),
+          request -> send(session, write, request));
+    }
+    transaction.keep(snapshot);
+    Transaction writes = transaction.writes();
+    return Pending.afterCancellable(
+        startOn(background, () -> writes.execute(write, catalog, context, background)),
+        count -> done(write, count));
+  }
+
+  static Execution copyIn(Session session, Planning planning, Statement.CopyIn copy) {
+    checkWritable(session);
+    CopyOptions options = CopyOptions.of(copy.options());
+    Relation.Table table = (Relation.Table) planning.snapshot().catalog().get(copy.table());
+    session.transaction().keep(planning.snapshot());
+    Transaction writes = session.transaction().writes();
+    return new CopyingIn(
+        new CopyReader(options, table, copy.columns(), rows -> writes.insert(table, rows)));
+  }
+
+  static void checkWritable(Session session) {
+    if (session.variables().current().readEpoch().isPresent()) {
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION, "cannot change anything while read_epoch is set");
+    }
+    if (session.variables().isReadOnly()) {
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION, "cannot change anything in a read-only transaction");
+    }
+  }
+
+  private static Execution send(Session session, Statement.Write write, byte[] request) {
+    return Pending.after(
+        session.changes().write(request),
+        result -> {
+          session.changes().settle();
+          return done(write, Transaction.rowCount(result));
+        });
+  }
+
+  private static Execution done(Statement.Write write, long count) {
+    String verb =
+        switch (write) {
+          case Statement.Insert _ -> "INSERT 0 ";
+          case Statement.Update _ -> "UPDATE ";
+          case Statement.Delete _ -> "DELETE ";
+        };
+    return Execution.done(verb + count);
+  }
+
+  /** Starts work on another thread. Cancelling the result cancels the work's own future. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private static <T> CompletableFuture<T> startOn(
+      Executor executor, Supplier<CompletableFuture<T>> work) {
+    CompletableFuture<CompletableFuture<T>> started = CompletableFuture.supplyAsync(work, executor);
+    CompletableFuture<T> result = started.thenCompose(running -> running);
+    result.whenComplete((_, _) -> started.thenAccept(running -> running.cancel(false)));
+    return result;
+  }
+}

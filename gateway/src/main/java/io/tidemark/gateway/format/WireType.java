@@ -1,0 +1,93 @@
+package io.tidemark.gateway.format;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** The types as clients know them: each with its id, its array's id and its size in bytes. */
+public enum WireType {
+  BOOLEAN(SqlType.Kind.BOOLEAN, 16, 1000, 1),
+  SMALLINT(SqlType.Kind.SMALLINT, 21, 1005, 2),
+  INTEGER(SqlType.Kind.INTEGER, 23, 1007, 4),
+  BIGINT(SqlType.Kind.BIGINT, 20, 1016, 8),
+  REAL(SqlType.Kind.REAL, 700, 1021, 4),
+  DOUBLE(SqlType.Kind.DOUBLE, 701, 1022, 8),
+  NUMERIC(SqlType.Kind.NUMERIC, 1700, 1231, -1),
+  TEXT(SqlType.Kind.TEXT, 25, 1009, -1),
+  VARCHAR(SqlType.Kind.VARCHAR, 1043, 1015, -1),
+  BYTEA(SqlType.Kind.BYTEA, 17, 1001, -1),
+  UUID(SqlType.Kind.UUID, 2950, 2951, 16),
+  DATE(SqlType.Kind.DATE, 1082, 1182, 4),
+  TIMESTAMP(SqlType.Kind.TIMESTAMP, 1114, 1115, 8),
+  TIMESTAMPTZ(SqlType.Kind.TIMESTAMPTZ, 1184, 1185, 8),
+  INTERVAL(SqlType.Kind.INTERVAL, 1186, 1187, 16);
+
+  private static final int UNSPECIFIED_OID = 0;
+  private static final int UNKNOWN_OID = 705;
+  private static final int VARIABLE = -1;
+  private static final int MODIFIER_HEADER = 4;
+  private static final Map<SqlType.Kind, WireType> BY_KIND = new EnumMap<>(SqlType.Kind.class);
+
+  static {
+    for (WireType type : values()) {
+      BY_KIND.put(type.kind, type);
+    }
+    BY_KIND.put(SqlType.Kind.UNKNOWN, TEXT);
+  }
+
+  private final SqlType.Kind kind;
+  private final int oid;
+  private final int arrayOid;
+  private final int size;
+
+  WireType(SqlType.Kind kind, int oid, int arrayOid, int size) {
+    this.kind = kind;
+    this.oid = oid;
+    this.arrayOid = arrayOid;
+    this.size = size;
+  }
+
+  public static int oidOf(SqlType type) {
+    return type.element() == null ? of(type).oid : of(type.element()).arrayOid;
+  }
+
+  /** Returns the size of each value in binary format, or -1 if it varies. */
+  public static int sizeOf(SqlType type) {
+    return type.element() == null ? of(type).size : VARIABLE;
+  }
+
+  /** Returns the declared length, or precision and scale, as {@code atttypmod} packs them. */
+  public static int modifierOf(SqlType type) {
+    if (type.precision() == SqlType.ANY) {
+      return -1;
+    }
+    return switch (type.kind()) {
+      case NUMERIC -> ((type.precision() << 16) | (type.scale() & 0x7ff)) + MODIFIER_HEADER;
+      case VARCHAR -> type.precision() + MODIFIER_HEADER;
+      default -> type.precision();
+    };
+  }
+
+  /** Returns the type that a client declares a parameter to have. */
+  public static SqlType parameterType(int oid) {
+    if (oid == UNSPECIFIED_OID || oid == UNKNOWN_OID) {
+      return SqlType.UNKNOWN;
+    }
+    for (WireType type : values()) {
+      if (type.oid == oid) {
+        return SqlType.of(type.kind);
+      }
+      if (type.arrayOid == oid) {
+        return SqlType.arrayOf(SqlType.of(type.kind));
+      }
+    }
+    throw SqlException.unsupported("a parameter of the type with OID " + oid);
+  }
+
+  private static WireType of(SqlType type) {
+    return requireNonNull(BY_KIND.get(type.kind()));
+  }
+}

@@ -1,0 +1,58 @@
+package io.tidemark.gateway.planning;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Statement;
+import io.tidemark.query.PreparedQuery;
+import io.tidemark.sql.BoundStatement;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement that is ready to run against one version of the catalog.
+ *
+ * @param columns those of its result, or null if it returns no rows
+ * @param query yields its rows, if it is a SELECT or COPY TO
+ * @param calls what it does to the cluster before that, as {@code pin_epoch()} does
+ */
+public record Plan(
+    Statement statement,
+    List<SqlType> parameterTypes,
+    @Nullable List<Column> columns,
+    @Nullable PreparedQuery query,
+    List<ClusterCall> calls) {
+
+  static Plan of(BoundStatement bound, Catalog catalog) {
+    Statement statement = bound.statement();
+    List<SqlType> types = bound.parameterTypes();
+    return switch (statement) {
+      case Statement.Query query -> {
+        ClusterCall.Extractor calls = new ClusterCall.Extractor(catalog, types.size());
+        PreparedQuery rest = PreparedQuery.prepare(calls.extractFrom(query), catalog);
+        yield new Plan(statement, types, query.columns(), rest, calls.found());
+      }
+      case Statement.CopyOut copy ->
+          new Plan(statement, types, null, PreparedQuery.prepare(copy.query(), catalog), List.of());
+      case Statement.Show show ->
+          new Plan(
+              statement, types, List.of(new Column(show.name(), SqlType.TEXT)), null, List.of());
+      default -> new Plan(statement, types, null, null, List.of());
+    };
+  }
+
+  /** Returns whether the statement is the session's own affair, and so works without a cluster. */
+  static boolean isLocal(Statement statement) {
+    return switch (statement) {
+      case Statement.Query _, Statement.Ddl _, Statement.Write _ -> false;
+      case Statement.CopyIn _, Statement.CopyOut _ -> false;
+      case Statement.Begin _, Statement.Commit _, Statement.Rollback _ -> true;
+      case Statement.SetVariable _, Statement.Show _ -> true;
+      case Statement.Deallocate _, Statement.DiscardAll _ -> true;
+    };
+  }
+
+  public boolean endsTransaction() {
+    return statement instanceof Statement.Commit || statement instanceof Statement.Rollback;
+  }
+}

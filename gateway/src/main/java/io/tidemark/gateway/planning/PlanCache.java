@@ -1,0 +1,66 @@
+package io.tidemark.gateway.planning;
+
+import io.tidemark.sql.Fingerprint;
+import io.tidemark.sql.ParsedStatement;
+import io.tidemark.types.SqlType;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** The texts that one event loop has seen lately. Only that loop uses it. */
+public final class PlanCache {
+  private static final int MAX_TEXTS = 512;
+  private static final int MAX_TEXT_LENGTH = 8192;
+
+  private record Key(String sql, List<SqlType> declaredTypes) {}
+
+  private final Executor planners;
+  private final LinkedHashMap<Key, CompletableFuture<List<Template>>> byRecency =
+      new LinkedHashMap<>(16, 0.75f, true);
+
+  /** Makes a cache that parses and binds on {@code planners}, as that may take long. */
+  public PlanCache(Executor planners) {
+    this.planners = planners;
+  }
+
+  /** Parses a text, with its constants lifted out where that is possible. */
+  public SqlText parse(String sql, List<SqlType> declaredTypes) {
+    Optional<Fingerprint> lifted = declaredTypes.isEmpty() ? Fingerprint.of(sql) : Optional.empty();
+    if (lifted.isEmpty() || lifted.get().values().isEmpty()) {
+      return parseAsWritten(sql, declaredTypes);
+    }
+    Fingerprint.Template shape = lifted.get().template();
+    return new SqlText(sql, lifted.get().values(), lookUp(shape.sql(), shape.parameterTypes()));
+  }
+
+  public SqlText parseAsWritten(String sql, List<SqlType> declaredTypes) {
+    return new SqlText(sql, null, lookUp(sql, declaredTypes));
+  }
+
+  private CompletableFuture<List<Template>> lookUp(String sql, List<SqlType> declaredTypes) {
+    Key key = new Key(sql, declaredTypes);
+    if (sql.length() > MAX_TEXT_LENGTH) {
+      return startParsing(key);
+    }
+    CompletableFuture<List<Template>> statements = byRecency.get(key);
+    if (statements == null) {
+      statements = startParsing(key);
+      byRecency.put(key, statements);
+      if (byRecency.size() > MAX_TEXTS) {
+        byRecency.pollFirstEntry();
+      }
+    }
+    return statements;
+  }
+
+  private CompletableFuture<List<Template>> startParsing(Key key) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            ParsedStatement.parseAll(key.sql).stream()
+                .map(parsed -> new Template(parsed, key.declaredTypes, planners))
+                .toList(),
+        planners);
+  }
+}

@@ -1,0 +1,64 @@
+package io.tidemark.gateway.session;
+
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.query.Transaction;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a session's writes and DDL to the cluster, and knows whether one is on its way. */
+public final class Changes {
+  private final Services services;
+  private @Nullable CompletableFuture<?> latest;
+  private boolean definitionsChanged;
+
+  Changes(Services services) {
+    this.services = services;
+  }
+
+  /** Returns whether a change has been sent whose outcome the client has not been told. */
+  public boolean isInDoubt() {
+    return latest != null;
+  }
+
+  /** Notes that the client gets the latest change's outcome. */
+  public void settle() {
+    latest = null;
+  }
+
+  /** Returns whether DDL has taken effect since the implicit transaction began. */
+  public boolean definitionsChanged() {
+    return definitionsChanged;
+  }
+
+  public void setDefinitionsChanged(boolean changed) {
+    definitionsChanged = changed;
+  }
+
+  public CompletableFuture<byte[]> write(byte[] request) {
+    return track(services.cluster().write(request));
+  }
+
+  public CompletableFuture<?> commit(Transaction writes) {
+    return track(
+        CompletableFuture.supplyAsync(writes::request, services.background())
+            .thenCompose(services.cluster()::write));
+  }
+
+  public CompletableFuture<?> apply(Statement.Ddl ddl) {
+    if (ddl instanceof Statement.Create create
+        && create.relation() instanceof Relation.Source source) {
+      return track(
+          services
+              .validateSource()
+              .apply(source)
+              .thenCompose(_ -> services.cluster().execute(ddl)));
+    }
+    return track(services.cluster().execute(ddl));
+  }
+
+  private <T extends @Nullable Object> CompletableFuture<T> track(CompletableFuture<T> change) {
+    latest = change;
+    return change;
+  }
+}

@@ -1,0 +1,58 @@
+package io.tidemark.gateway.session;
+
+import io.tidemark.client.Cluster;
+import io.tidemark.client.Snapshot;
+import io.tidemark.types.SqlException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets a session its confirmed epochs. One confirmation covers all messages that had arrived when
+ * it was asked for, so Parse and Execute, or a whole pipeline of queries, wait only once.
+ */
+public final class Confirmations {
+  private final Cluster cluster;
+  private final Waiter waiter;
+  private @Nullable CompletableFuture<Snapshot> covering;
+
+  Confirmations(Cluster cluster, Waiter waiter) {
+    this.cluster = cluster;
+    this.waiter = waiter;
+  }
+
+  /** Makes the next statement ask again, as it must after new input and after any change. */
+  public void expire() {
+    covering = null;
+  }
+
+  CompletableFuture<Snapshot> next() {
+    if (covering != null) {
+      return covering;
+    }
+    Request request = new Request();
+    covering = request;
+    waiter.expect(request);
+    cluster.confirm(waiter.loop(), request);
+    return request;
+  }
+
+  private final class Request extends CompletableFuture<Snapshot> implements Cluster.Confirmation {
+    @Override
+    public void confirmed(Snapshot snapshot) {
+      complete(snapshot);
+      resumeSession();
+    }
+
+    @Override
+    public void failed(SqlException cause) {
+      completeExceptionally(cause);
+      resumeSession();
+    }
+
+    private void resumeSession() {
+      waiter.arrived(this);
+      // Whatever the session waits for now may outlast an epoch that nobody holds.
+      expire();
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.tidemark.gateway.session;
+
+import io.tidemark.client.Snapshot;
+import io.tidemark.plan.Statement;
+import io.tidemark.query.Transaction;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the current transaction holds and has yet to commit. Nothing in here has reached the
+ * cluster, so to roll back is to close it.
+ */
+public final class OpenTransaction implements AutoCloseable {
+  private @Nullable CompletableFuture<Snapshot> snapshot;
+  private Snapshot.@Nullable Hold hold;
+  private @Nullable Transaction writes;
+  private Statement.@Nullable Ddl ddl;
+
+  /** Returns the transaction's epoch, once it has one. */
+  public @Nullable CompletableFuture<Snapshot> snapshot() {
+    return snapshot;
+  }
+
+  /** Makes this the epoch of all further statements, unless there is one already. */
+  public void keep(Snapshot epoch) {
+    if (snapshot == null) {
+      hold = epoch.hold();
+      snapshot = CompletableFuture.completedFuture(epoch);
+    }
+  }
+
+  public boolean hasWritten() {
+    return writes != null;
+  }
+
+  public Transaction writes() {
+    if (writes == null) {
+      writes = Transaction.begin();
+    }
+    return writes;
+  }
+
+  /** Returns the change to the catalog that COMMIT will make, if there is one. */
+  public Statement.@Nullable Ddl deferredDdl() {
+    return ddl;
+  }
+
+  public void defer(Statement.Ddl statement) {
+    ddl = statement;
+  }
+
+  /** Lets the epoch go and forgets the rest, ready for the next transaction. */
+  @Override
+  public void close() {
+    if (hold != null) {
+      hold.close();
+    }
+    snapshot = null;
+    hold = null;
+    writes = null;
+    ddl = null;
+  }
+}

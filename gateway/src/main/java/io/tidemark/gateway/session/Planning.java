@@ -1,0 +1,143 @@
+package io.tidemark.gateway.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.client.Snapshot;
+import io.tidemark.gateway.planning.Plan;
+import io.tidemark.gateway.planning.SqlText;
+import io.tidemark.gateway.planning.Template;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the epoch and the plan for one statement of a text. It may have to wait for both. */
+public final class Planning implements AutoCloseable {
+  private final Session session;
+  private final int index;
+  private SqlText text;
+  private int statementCount;
+  private @Nullable CompletableFuture<Snapshot> snapshot;
+  private @Nullable CompletableFuture<Plan> plan;
+  private Vector @Nullable [] constants;
+  private Snapshot.@Nullable Hold hold;
+
+  public Planning(Session session, SqlText text, int index) {
+    this.session = session;
+    this.text = text;
+    this.index = index;
+  }
+
+  /** Returns true when done, and otherwise has the session wait. */
+  public boolean advance() {
+    if (!session.waiter().isReady(text.statements())) {
+      return false;
+    }
+    if (text.constants() != null && text.statements().isCompletedExceptionally()) {
+      return advanceAsWritten();
+    }
+    List<Template> statements = Waiter.result(text.statements());
+    statementCount = statements.size();
+    if (statementCount == 0) {
+      return true;
+    }
+    if (plan == null) {
+      plan = startPlanning(statements.get(index));
+    }
+    if (plan == null) {
+      return false;
+    }
+    if (!plan.isDone()) {
+      holdEpoch();
+      session.waiter().await(plan);
+      return false;
+    }
+    List<String> lifted = text.constants();
+    return lifted == null || readConstants(lifted) || advanceAsWritten();
+  }
+
+  /** Returns the text that was planned, which has its constants back if lifting them failed. */
+  public SqlText text() {
+    return text;
+  }
+
+  public int statementCount() {
+    return statementCount;
+  }
+
+  /** Returns the plan, or throws what is wrong with the statement. */
+  public Plan plan() {
+    return Waiter.result(requireNonNull(plan));
+  }
+
+  /** Returns the plan's parameters if they were lifted from the text. */
+  public Vector @Nullable [] constants() {
+    return constants;
+  }
+
+  public Snapshot snapshot() {
+    return Waiter.result(requireNonNull(snapshot));
+  }
+
+  /** Keeps the statement's epoch readable until this is closed. */
+  public void holdEpoch() {
+    if (hold == null && snapshot != null) {
+      hold = snapshot().hold();
+    }
+  }
+
+  @Override
+  public void close() {
+    if (hold != null) {
+      hold.close();
+      hold = null;
+    }
+  }
+
+  /** Returns null while the epoch is awaited. */
+  private @Nullable CompletableFuture<Plan> startPlanning(Template template) {
+    CompletableFuture<Plan> local = template.localPlan();
+    if (session.status() == Session.Status.FAILED
+        && (local == null || !Waiter.result(local).endsTransaction())) {
+      throw new SqlException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+    if (local != null) {
+      return local;
+    }
+    if (snapshot == null) {
+      snapshot = session.snapshot();
+    }
+    return session.waiter().isReady(snapshot) ? template.planFor(snapshot().catalog()) : null;
+  }
+
+  private boolean readConstants(List<String> values) {
+    try {
+      List<SqlType> types = plan().parameterTypes();
+      Vector[] read = new Vector[values.size()];
+      Arrays.setAll(read, i -> TextFormat.parse(types.get(i), values.get(i)));
+      constants = read;
+      return true;
+    } catch (SqlException e) {
+      return false;
+    }
+  }
+
+  /**
+   * The text may need its constants in place, and its own errors are what the client should see.
+   */
+  private boolean advanceAsWritten() {
+    text = session.services().plans().parseAsWritten(text.sql(), List.of());
+    plan = null;
+    if (snapshot != null) {
+      holdEpoch();
+    }
+    return advance();
+  }
+}

@@ -1,0 +1,36 @@
+package io.tidemark.gateway.session;
+
+import io.tidemark.gateway.format.WireType;
+import io.tidemark.gateway.planning.Plan;
+import io.tidemark.gateway.planning.SqlText;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A prepared statement, and the types that its client has been promised.
+ *
+ * @param columns null if it returns no rows
+ */
+public record Prepared(SqlText text, List<SqlType> parameterTypes, @Nullable List<Column> columns) {
+  /** Drivers know this message, and prepare the statement again when they get it. */
+  public static final String RESULT_CHANGED = "cached plan must not change result type";
+
+  /** Refuses a plan whose rows the client would misread. */
+  public void checkResultOf(Plan plan) {
+    List<Column> now = plan.columns();
+    if (!Objects.equals(columns, now) && !typeIds(columns).equals(typeIds(now))) {
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, RESULT_CHANGED);
+    }
+  }
+
+  private static List<Integer> typeIds(@Nullable List<Column> columns) {
+    return columns == null
+        ? List.of()
+        : columns.stream().map(column -> WireType.oidOf(column.type())).toList();
+  }
+}

@@ -1,0 +1,20 @@
+package io.tidemark.gateway.session;
+
+import io.tidemark.client.Cluster;
+import io.tidemark.gateway.planning.PlanCache;
+import io.tidemark.plan.Relation;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/**
+ * What the sessions of one event loop share.
+ *
+ * @param background for work that may take too long for an event loop
+ * @param validateSource fails if a new source's options are wrong
+ */
+public record Services(
+    Cluster cluster,
+    PlanCache plans,
+    Executor background,
+    Function<Relation.Source, CompletableFuture<?>> validateSource) {}

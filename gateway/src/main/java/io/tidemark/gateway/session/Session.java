@@ -1,0 +1,138 @@
+package io.tidemark.gateway.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.client.Snapshot;
+import io.tidemark.plan.Statement;
+import io.tidemark.query.Transaction;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One client's state between statements.
+ *
+ * <p>Outside BEGIN, statements run in an implicit transaction that lasts until the end of a query
+ * string or until Sync. BEGIN turns that into a block, which an error leaves failed until it ends.
+ */
+public final class Session implements AutoCloseable {
+  private static final CompletableFuture<?> NOTHING_TO_DO = CompletableFuture.completedFuture(true);
+
+  /** Where the session stands. */
+  public enum Status {
+    IMPLICIT,
+    IN_BLOCK,
+    FAILED
+  }
+
+  private final Services services;
+  private final Waiter waiter;
+  private final Confirmations confirmations;
+  private final Changes changes;
+  private final Variables variables;
+  private final PreparedStatements statements = new PreparedStatements();
+  private final OpenTransaction transaction = new OpenTransaction();
+  private Status status = Status.IMPLICIT;
+
+  public Session(Services services, Waiter waiter, Settings settings) {
+    this.services = services;
+    this.waiter = waiter;
+    confirmations = new Confirmations(services.cluster(), waiter);
+    changes = new Changes(services);
+    variables = new Variables(settings);
+  }
+
+  public Services services() {
+    return services;
+  }
+
+  public Waiter waiter() {
+    return waiter;
+  }
+
+  public Confirmations confirmations() {
+    return confirmations;
+  }
+
+  public Changes changes() {
+    return changes;
+  }
+
+  public Variables variables() {
+    return variables;
+  }
+
+  public PreparedStatements statements() {
+    return statements;
+  }
+
+  public OpenTransaction transaction() {
+    return transaction;
+  }
+
+  public Status status() {
+    return status;
+  }
+
+  public boolean inBlock() {
+    return status != Status.IMPLICIT;
+  }
+
+  /** Returns the epoch that the next statement sees. */
+  CompletableFuture<Snapshot> snapshot() {
+    CompletableFuture<Snapshot> kept = transaction.snapshot();
+    if (kept != null) {
+      return kept;
+    }
+    OptionalLong pin = variables.current().readEpoch();
+    return pin.isPresent() ? services.cluster().pinned(pin.getAsLong()) : confirmations.next();
+  }
+
+  public void begin(boolean readOnly) {
+    status = Status.IN_BLOCK;
+    changes.setDefinitionsChanged(false);
+    if (readOnly) {
+      variables.set(Setting.TRANSACTION_READ_ONLY, "on", true);
+    }
+  }
+
+  /** Starts to commit. Call {@link #committed} once that has succeeded, and else {@link #fail}. */
+  public CompletableFuture<?> commit() {
+    // Whatever the outcome, the block is over.
+    status = Status.IMPLICIT;
+    Statement.Ddl ddl = transaction.deferredDdl();
+    Transaction writes = transaction.hasWritten() ? transaction.writes() : null;
+    transaction.close();
+    if (ddl == null && (writes == null || writes.isEmpty())) {
+      return NOTHING_TO_DO;
+    }
+    confirmations.expire();
+    return ddl != null ? changes.apply(ddl) : changes.commit(requireNonNull(writes));
+  }
+
+  public void committed() {
+    variables.commit();
+    changes.settle();
+  }
+
+  public void rollBack() {
+    status = Status.IMPLICIT;
+    transaction.close();
+    variables.rollBack();
+  }
+
+  /** Handles an error in a statement. */
+  public void fail() {
+    boolean wasInBlock = inBlock();
+    rollBack();
+    changes.settle();
+    changes.setDefinitionsChanged(false);
+    if (wasInBlock) {
+      status = Status.FAILED;
+    }
+  }
+
+  @Override
+  public void close() {
+    rollBack();
+  }
+}

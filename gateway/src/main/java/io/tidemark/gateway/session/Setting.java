@@ -1,0 +1,140 @@
+package io.tidemark.gateway.session;
+
+import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The variables of SET and SHOW. Many have one possible value, and exist for drivers' sake. */
+public enum Setting {
+  READ_EPOCH("read_epoch", ""),
+  MAX_STALENESS("max_staleness", "0"),
+  STATEMENT_TIMEOUT("statement_timeout", "0"),
+  APPLICATION_NAME("application_name", ""),
+  CLIENT_ENCODING("client_encoding", "UTF8"),
+  CLIENT_MIN_MESSAGES("client_min_messages", "notice"),
+  DATE_STYLE("DateStyle", "ISO, MDY"),
+  DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "repeatable read"),
+  DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off"),
+  EXTRA_FLOAT_DIGITS("extra_float_digits", "1"),
+  INTEGER_DATETIMES("integer_datetimes", "on"),
+  INTERVAL_STYLE("IntervalStyle", "postgres"),
+  SEARCH_PATH("search_path", "public"),
+  SERVER_ENCODING("server_encoding", "UTF8"),
+  SERVER_VERSION("server_version", "15.0 (Tidemark)"),
+  SERVER_VERSION_NUM("server_version_num", "150000"),
+  STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on"),
+  TIME_ZONE("TimeZone", "UTC"),
+  TRANSACTION_ISOLATION("transaction_isolation", "repeatable read"),
+  TRANSACTION_READ_ONLY("transaction_read_only", "off");
+
+  /** Those whose values the protocol sends to the client at the start and when they change. */
+  public static final List<Setting> REPORTED =
+      List.of(
+          APPLICATION_NAME,
+          CLIENT_ENCODING,
+          DATE_STYLE,
+          DEFAULT_TRANSACTION_READ_ONLY,
+          INTEGER_DATETIMES,
+          INTERVAL_STYLE,
+          SERVER_ENCODING,
+          SERVER_VERSION,
+          STANDARD_CONFORMING_STRINGS,
+          TIME_ZONE);
+
+  private static final int MAX_VALUE_LENGTH = 256;
+  private static final Pattern DURATION =
+      Pattern.compile("\\s*(\\d{1,9}(?:\\.\\d{1,9})?)\\s*(|us|ms|s|min|h|d)\\s*");
+
+  private final String sqlName;
+  private final String defaultValue;
+
+  Setting(String sqlName, String defaultValue) {
+    this.sqlName = sqlName;
+    this.defaultValue = defaultValue;
+  }
+
+  public static Setting named(String name) {
+    for (Setting setting : values()) {
+      if (setting.sqlName.equalsIgnoreCase(name)) {
+        return setting;
+      }
+    }
+    throw new SqlException(
+        SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+  }
+
+  public String sqlName() {
+    return sqlName;
+  }
+
+  String defaultValue() {
+    return defaultValue;
+  }
+
+  /** Returns what SHOW gives after the variable is set to the value, or refuses the value. */
+  String accept(String value) {
+    require(value.length() <= MAX_VALUE_LENGTH, value);
+    return switch (this) {
+      case APPLICATION_NAME, CLIENT_MIN_MESSAGES -> value;
+      case READ_EPOCH -> {
+        require(value.matches("\\d{0,18}"), value);
+        yield value;
+      }
+      case MAX_STALENESS, STATEMENT_TIMEOUT -> {
+        require(DURATION.matcher(value).matches(), value);
+        yield value;
+      }
+      case DEFAULT_TRANSACTION_READ_ONLY, TRANSACTION_READ_ONLY -> {
+        require(value.matches("(?i)on|true|yes|1|off|false|no|0"), value);
+        yield value.matches("(?i)on|true|yes|1") ? "on" : "off";
+      }
+      // Bytes pass unchanged for a client that declares no encoding.
+      case CLIENT_ENCODING -> only("utf-?8|unicode|sql_ascii", value);
+      case DATE_STYLE -> only("iso(, *(mdy|us))?", value);
+      case EXTRA_FLOAT_DIGITS -> only("[123]", value);
+      case SEARCH_PATH -> only("(\"?(\\$user|pg_catalog)\"?, *)*public", value);
+      case TIME_ZONE -> only("(etc/)?(utc|gmt|uct|zulu|universal)|(utc|gmt)?[+-]?0+(:00)?", value);
+      // A stronger level than the one asked for is always allowed.
+      case DEFAULT_TRANSACTION_ISOLATION, TRANSACTION_ISOLATION ->
+          only("read (un)?committed|repeatable read", value);
+      default -> only(Pattern.quote(defaultValue), value);
+    };
+  }
+
+  /** Reads an accepted length of time. A bare number is in milliseconds. */
+  static Duration duration(String value) {
+    Matcher parts = DURATION.matcher(value);
+    if (!parts.matches()) {
+      throw new InvariantViolation(value + " was accepted as a duration");
+    }
+    double unitNanos =
+        switch (parts.group(2)) {
+          case "us" -> 1e3;
+          case "s" -> 1e9;
+          case "min" -> 60e9;
+          case "h" -> 3600e9;
+          case "d" -> 86400e9;
+          default -> 1e6;
+        };
+    return Duration.ofNanos(Math.round(Double.parseDouble(parts.group(1)) * unitNanos));
+  }
+
+  private String only(String spellings, String value) {
+    if (!value.matches("(?i)" + spellings)) {
+      throw SqlException.unsupported("setting %s to \"%s\"".formatted(sqlName, value));
+    }
+    return defaultValue;
+  }
+
+  private void require(boolean valid, String value) {
+    if (!valid) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid value for parameter \"%s\": \"%s\"".formatted(sqlName, value));
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package io.tidemark.gateway.session;
+
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.OptionalLong;
+
+/** The values of all variables. Immutable, so that a transaction rolls back by keeping the old. */
+public final class Settings {
+  public static final Settings DEFAULTS = new Settings(new EnumMap<>(Setting.class));
+
+  private final EnumMap<Setting, String> changed;
+  private final OptionalLong readEpoch;
+  private final Duration maxStaleness;
+  private final Duration statementTimeout;
+
+  private Settings(EnumMap<Setting, String> changed) {
+    this.changed = changed;
+    String epoch = get(Setting.READ_EPOCH);
+    readEpoch = epoch.isEmpty() ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(epoch));
+    maxStaleness = Setting.duration(get(Setting.MAX_STALENESS));
+    statementTimeout = Setting.duration(get(Setting.STATEMENT_TIMEOUT));
+  }
+
+  public String get(Setting setting) {
+    return changed.getOrDefault(setting, setting.defaultValue());
+  }
+
+  /** Returns the settings with one changed, or refuses the value. */
+  public Settings with(Setting setting, String value) {
+    String accepted = setting.accept(value);
+    if (accepted.equals(get(setting))) {
+      return this;
+    }
+    EnumMap<Setting, String> next = new EnumMap<>(changed);
+    next.put(setting, accepted);
+    return new Settings(next);
+  }
+
+  public OptionalLong readEpoch() {
+    return readEpoch;
+  }
+
+  /** Returns zero for no limit. */
+  public Duration maxStaleness() {
+    return maxStaleness;
+  }
+
+  /** Returns zero for no limit. */
+  public Duration statementTimeout() {
+    return statementTimeout;
+  }
+}

@@ -1,0 +1,105 @@
+package io.tidemark.gateway.session;
+
+import io.netty.channel.EventLoop;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The one thing that a session waits for. Its connection goes on when that is there. */
+public final class Waiter {
+  private static final Logger LOG = LoggerFactory.getLogger(Waiter.class);
+
+  private final EventLoop loop;
+  private final Runnable resume;
+  private @Nullable CompletableFuture<?> awaited;
+
+  public Waiter(EventLoop loop, Runnable resume) {
+    this.loop = loop;
+    this.resume = resume;
+  }
+
+  /** Returns the result of a completed future, or throws its failure as clients should see it. */
+  public static <T extends @Nullable Object> T result(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw forClient(e);
+    }
+  }
+
+  /** Returns the error that a client gets for a failure. */
+  public static SqlException forClient(Throwable failure) {
+    return switch (failure) {
+      case SqlException expected -> expected;
+      case CompletionException wrapper when wrapper.getCause() != null ->
+          forClient(wrapper.getCause());
+      case StackOverflowError _ ->
+          new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
+      default -> {
+        LOG.error("A statement failed unexpectedly", failure);
+        yield new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + failure);
+      }
+    };
+  }
+
+  public boolean isWaiting() {
+    return awaited != null;
+  }
+
+  /** Returns whether the future is complete, and otherwise waits for it. */
+  public boolean isReady(CompletableFuture<?> future) {
+    if (future.isDone()) {
+      return true;
+    }
+    if (!awaits(future)) {
+      await(future);
+    }
+    return false;
+  }
+
+  /** Waits for a future. If it is complete, this just gives other connections a turn. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void await(CompletableFuture<?> future) {
+    awaited = future;
+    if (future.isDone()) {
+      // The loop polls its sockets before scheduled tasks, but not between plain ones.
+      loop.schedule(() -> arrived(future), 0, TimeUnit.NANOSECONDS);
+    } else {
+      future.whenComplete((_, _) -> loop.execute(() -> arrived(future)));
+    }
+  }
+
+  public void yieldToOthers() {
+    await(CompletableFuture.completedFuture(true));
+  }
+
+  public void stopWaiting() {
+    awaited = null;
+  }
+
+  EventLoop loop() {
+    return loop;
+  }
+
+  /** Waits for a future whose maker calls {@link #arrived} itself, which saves a task. */
+  void expect(CompletableFuture<?> future) {
+    awaited = future;
+  }
+
+  void arrived(CompletableFuture<?> future) {
+    if (awaits(future)) {
+      awaited = null;
+      resume.run();
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean awaits(CompletableFuture<?> future) {
+    return future == awaited;
+  }
+}

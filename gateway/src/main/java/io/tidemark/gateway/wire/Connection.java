@@ -1,0 +1,187 @@
+package io.tidemark.gateway.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.tidemark.gateway.session.Services;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.gateway.session.Waiter;
+import io.tidemark.types.SqlException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's socket, from its first byte to its end. Input, room for output and the end of a wait
+ * all lead to {@link #drive}, which does whatever can be done.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if closing fails.
+public final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(1);
+
+  private final Channel channel;
+  private final Services services;
+  private final Registry registry;
+  private final Inbox in = new Inbox();
+  private final Outbox out;
+  private @Nullable Future<?> startupTimeout;
+  private @Nullable Conversation conversation;
+  private long cancelKey;
+  private boolean driving;
+  private boolean driveAgain;
+  private boolean closing;
+
+  public Connection(Channel channel, Services services, Registry registry) {
+    this.channel = channel;
+    this.services = services;
+    this.registry = registry;
+    out = new Outbox(channel);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    startupTimeout =
+        channel.eventLoop().schedule(this::close, STARTUP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    in.add(channel.alloc(), (ByteBuf) bytes);
+    if (conversation != null) {
+      conversation.inputArrived();
+    }
+    drive();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      drive();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closing = true;
+    cancelStartupTimeout();
+    if (conversation != null) {
+      registry.remove(cancelKey);
+      conversation.close();
+    }
+    in.release();
+    out.release();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.warn("Closing the connection from {}", channel.remoteAddress(), cause);
+    }
+    close();
+  }
+
+  void cancel(Runnable afterwards) {
+    channel
+        .eventLoop()
+        .execute(() -> {
+          if (conversation != null && !closing) {
+            conversation.cancel("user request");
+            drive();
+          }
+          afterwards.run();
+        });
+  }
+
+  private void drive() {
+    // A write can make room, and so come back here, while a turn is under way.
+    driveAgain = true;
+    if (driving) {
+      return;
+    }
+    driving = true;
+    try {
+      while (driveAgain && !closing) {
+        driveAgain = false;
+        takeTurn();
+      }
+    } catch (Fatal fatal) {
+      refuse(fatal.error());
+    } catch (RuntimeException e) {
+      refuse(Waiter.forClient(e));
+    } finally {
+      driving = false;
+    }
+  }
+
+  private void takeTurn() {
+    while (conversation == null && !closing) {
+      Message message = in.takeUntyped();
+      if (message == null) {
+        break;
+      }
+      start(Startup.read(message));
+    }
+    if (conversation != null) {
+      conversation.advance();
+      if (conversation.isTerminated()) {
+        close();
+      }
+    }
+    out.flushIfWanted();
+    in.releaseIfEmpty();
+    boolean wantsInput = !closing && !in.isFull();
+    if (channel.config().isAutoRead() != wantsInput) {
+      channel.config().setAutoRead(wantsInput);
+    }
+  }
+
+  private void start(Startup request) {
+    switch (request) {
+      case Startup.Encrypt _ -> out.declineEncryption();
+      case Startup.Cancel(long key) -> {
+        closing = true;
+        // Clients wait for this socket to close, so that the cancel cannot hit a later statement.
+        registry.cancel(key, channel::close);
+      }
+      case Startup.Connect connect -> connect(connect);
+    }
+  }
+
+  private void connect(Startup.Connect request) {
+    cancelStartupTimeout();
+    cancelKey = registry.add(this);
+    Waiter waiter = new Waiter(channel.eventLoop(), this::drive);
+    Session session = new Session(services, waiter, request.settings());
+    conversation = new Conversation(new Client(session, in, out), channel.eventLoop());
+    if (request.version() != Startup.VERSION_3_0 || !request.extensions().isEmpty()) {
+      out.negotiateProtocol(Startup.VERSION_3_0, request.extensions());
+    }
+    out.authenticated();
+    out.cancelKey(cancelKey);
+    conversation.readyForQuery();
+  }
+
+  private void refuse(SqlException error) {
+    out.error("FATAL", error, null);
+    close();
+  }
+
+  private void close() {
+    closing = true;
+    out.flush();
+    channel.close();
+  }
+
+  private void cancelStartupTimeout() {
+    if (startupTimeout != null) {
+      startupTimeout.cancel(false);
+      startupTimeout = null;
+    }
+  }
+}

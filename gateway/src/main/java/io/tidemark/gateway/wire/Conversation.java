@@ -1,0 +1,203 @@
+package io.tidemark.gateway.wire;
+
+import io.netty.channel.EventLoop;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.gateway.session.Setting;
+import io.tidemark.gateway.session.Settings;
+import io.tidemark.gateway.session.Waiter;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Handles a started session's messages in order, and recovers from errors as the protocol says. */
+final class Conversation implements AutoCloseable {
+  private static final int MESSAGES_PER_TURN = 256;
+  private static final String DDL_STANDS =
+      "CREATE, ALTER and DROP statements that completed before this error have taken effect, and so"
+          + " has everything before them.";
+
+  private final Client client;
+  private final Session session;
+  private final EventLoop loop;
+  private final ExtendedQuery extended;
+  private @Nullable Settings reported;
+  private @Nullable Task task;
+  private @Nullable Future<?> timeout;
+
+  /** The type of the message being handled. */
+  private int type;
+
+  /** After an error in the extended protocol, everything up to the next Sync is dropped. */
+  private boolean skipping;
+
+  private boolean terminated;
+
+  Conversation(Client client, EventLoop loop) {
+    this.client = client;
+    this.loop = loop;
+    session = client.session();
+    extended = new ExtendedQuery(client);
+  }
+
+  /** Returns whether the client has said goodbye. */
+  boolean isTerminated() {
+    return terminated;
+  }
+
+  void inputArrived() {
+    session.confirmations().expire();
+  }
+
+  /** Goes on until it has to wait. */
+  void advance() {
+    for (int handled = 0; !terminated && !session.waiter().isWaiting(); handled++) {
+      if (handled == MESSAGES_PER_TURN) {
+        session.waiter().yieldToOthers();
+        return;
+      }
+      try {
+        if (!step()) {
+          return;
+        }
+      } catch (Fatal fatal) {
+        throw fatal;
+      } catch (RuntimeException | StackOverflowError e) {
+        fail(Waiter.forClient(e));
+      }
+    }
+  }
+
+  /** Ends the running statement, if there is one. */
+  void cancel(String reason) {
+    if (task == null) {
+      return;
+    }
+    fail(
+        session.changes().isInDoubt()
+            ? new SqlException(
+                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                "stopped waiting due to " + reason + "; the change may still take effect")
+            : new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to " + reason));
+  }
+
+  void readyForQuery() {
+    if (session.status() != Session.Status.IN_BLOCK) {
+      extended.closePortals();
+    }
+    reportSettings();
+    client.out().readyForQuery(session.status());
+  }
+
+  @Override
+  public void close() {
+    abandonTask();
+    extended.closePortals();
+    session.close();
+  }
+
+  private boolean step() {
+    if (task == null) {
+      if (client.in().nextType() == Inbox.NONE || !client.out().hasRoom()) {
+        return false;
+      }
+      type = client.in().nextType();
+      dispatch(client.in().take());
+    }
+    if (task != null) {
+      if (!task.advance()) {
+        startTimeout();
+        return false;
+      }
+      endTask();
+      if (endsWithReady()) {
+        readyForQuery();
+      }
+    }
+    return true;
+  }
+
+  private void dispatch(Message message) {
+    if (skipping && type != Message.SYNC && type != Message.TERMINATE) {
+      return;
+    }
+    switch (type) {
+      case Message.BIND -> extended.bind(message);
+      case Message.EXECUTE -> task = extended.execute(message);
+      case Message.SYNC -> {
+        skipping = false;
+        task = new ImplicitCommit(session);
+      }
+      case Message.QUERY -> task = new SimpleQuery(client, message.string());
+      case Message.PARSE -> task = extended.parse(message);
+      case Message.DESCRIBE -> extended.describe(message);
+      case Message.CLOSE -> extended.close(message);
+      case Message.FLUSH -> client.out().flushSoon();
+      case Message.TERMINATE -> terminated = true;
+      // The rest of a COPY that has failed.
+      case Message.COPY_DATA, Message.COPY_DONE, Message.COPY_FAIL -> {}
+      case Message.FUNCTION_CALL -> throw SqlException.unsupported("the function call protocol");
+      default ->
+          throw new Fatal(SqlState.PROTOCOL_VIOLATION, "invalid frontend message type " + type);
+    }
+  }
+
+  private boolean endsWithReady() {
+    return type == Message.SYNC || type == Message.QUERY || type == Message.FUNCTION_CALL;
+  }
+
+  private void fail(SqlException error) {
+    abandonTask();
+    client.out().error("ERROR", error, session.changes().definitionsChanged() ? DDL_STANDS : null);
+    session.fail();
+    if (endsWithReady()) {
+      readyForQuery();
+    } else {
+      skipping = true;
+    }
+  }
+
+  private void abandonTask() {
+    session.waiter().stopWaiting();
+    session.confirmations().expire();
+    if (task != null) {
+      task.close();
+    }
+    endTask();
+  }
+
+  private void endTask() {
+    task = null;
+    if (timeout != null) {
+      timeout.cancel(false);
+      timeout = null;
+    }
+  }
+
+  private void startTimeout() {
+    Duration limit = session.variables().current().statementTimeout();
+    if (timeout == null && !limit.isZero()) {
+      timeout = loop.schedule(this::timeOut, limit.toNanos(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void timeOut() {
+    cancel("statement timeout");
+    session.waiter().yieldToOthers();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Unchanged settings are the same object.
+  private void reportSettings() {
+    Settings now = session.variables().current();
+    if (now != reported) {
+      for (Setting setting : Setting.REPORTED) {
+        if (reported == null || !now.get(setting).equals(reported.get(setting))) {
+          client.out().parameterStatus(setting.sqlName(), now.get(setting));
+        }
+      }
+      reported = now;
+    }
+  }
+}

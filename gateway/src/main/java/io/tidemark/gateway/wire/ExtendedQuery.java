@@ -1,0 +1,188 @@
+package io.tidemark.gateway.wire;
+
+import io.tidemark.gateway.format.BinaryFormat;
+import io.tidemark.gateway.format.WireType;
+import io.tidemark.gateway.planning.Plan;
+import io.tidemark.gateway.planning.SqlText;
+import io.tidemark.gateway.session.Planning;
+import io.tidemark.gateway.session.Prepared;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.types.Batch;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Handles Parse, Bind, Describe, Execute and Close, and keeps a connection's portals. */
+final class ExtendedQuery {
+  private static final int MAX_PORTALS = 1000;
+  private static final int NULL_LENGTH = -1;
+  private static final byte STATEMENT = 'S';
+  private static final byte PORTAL = 'P';
+
+  private final Client client;
+  private final Session session;
+  private final Map<String, Portal> portals = new HashMap<>(2);
+
+  ExtendedQuery(Client client) {
+    this.client = client;
+    session = client.session();
+  }
+
+  Task parse(Message message) {
+    String name = message.string();
+    String sql = message.string();
+    SqlType[] declared = new SqlType[message.uint16()];
+    Arrays.setAll(declared, _ -> WireType.parameterType(message.int32()));
+    message.end();
+    session.statements().makeRoomFor(name);
+    SqlText text = session.services().plans().parse(sql, List.of(declared));
+    return new Preparing(name, new Planning(session, text, 0));
+  }
+
+  void bind(Message message) {
+    String name = message.string();
+    Prepared statement = session.statements().get(message.string());
+    Vector[] parameters = readParameters(message, statement.parameterTypes());
+    Formats results = Formats.read(message);
+    message.end();
+    if (statement.columns() != null) {
+      results.checkCovers(statement.columns().size(), "columns");
+    }
+    makeRoomForPortal(name);
+    portals.put(name, new Portal(client, statement, parameters, results));
+    client.out().signal(Outbox.Signal.BIND_COMPLETE);
+  }
+
+  void describe(Message message) {
+    if (namesPortal(message)) {
+      portal(message.string()).describe();
+    } else {
+      Prepared statement = session.statements().get(message.string());
+      client.out().parameterDescription(statement.parameterTypes());
+      client.out().rowDescription(statement.columns(), Formats.TEXT);
+    }
+  }
+
+  Task execute(Message message) {
+    return portal(message.string()).execute(message.int32());
+  }
+
+  void close(Message message) {
+    if (namesPortal(message)) {
+      closePortal(message.string());
+    } else {
+      session.statements().close(message.string());
+    }
+    client.out().signal(Outbox.Signal.CLOSE_COMPLETE);
+  }
+
+  void closePortals() {
+    portals.forEach((_, portal) -> portal.close());
+    portals.clear();
+  }
+
+  private static boolean namesPortal(Message message) {
+    byte kind = message.int8();
+    if (kind != PORTAL && kind != STATEMENT) {
+      throw Message.violation("invalid message subtype " + kind);
+    }
+    return kind == PORTAL;
+  }
+
+  private static Vector[] readParameters(Message message, List<SqlType> types) {
+    Formats formats = Formats.read(message);
+    int count = message.uint16();
+    if (count != types.size()) {
+      throw Message.violation(
+          "bind message supplies %d parameters, but the prepared statement requires %d"
+              .formatted(count, types.size()));
+    }
+    formats.checkCovers(count, "parameters");
+    Vector[] parameters = Batch.vectorsOf(types);
+    for (int i = 0; i < count; i++) {
+      int length = message.int32();
+      if (length == NULL_LENGTH) {
+        parameters[i].addNull();
+      } else if (formats.isBinary(i)) {
+        BinaryFormat.read(types.get(i), message.slice(length), parameters[i]);
+      } else {
+        TextFormat.parse(types.get(i), message.bytes(length), 0, length, parameters[i]);
+      }
+    }
+    return parameters;
+  }
+
+  private Portal portal(String name) {
+    Portal portal = portals.get(name);
+    if (portal == null) {
+      throw new SqlException(
+          SqlState.INVALID_CURSOR_NAME, "portal \"" + name + "\" does not exist");
+    }
+    return portal;
+  }
+
+  private void makeRoomForPortal(String name) {
+    if (name.isEmpty()) {
+      closePortal(name);
+    } else if (portals.containsKey(name)) {
+      throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
+    } else if (portals.size() >= MAX_PORTALS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session can have at most " + MAX_PORTALS + " portals");
+    }
+  }
+
+  private void closePortal(String name) {
+    Portal portal = portals.remove(name);
+    if (portal != null) {
+      portal.close();
+    }
+  }
+
+  /** Plans a statement to learn its types, which hold for as long as it is prepared. */
+  private final class Preparing implements Task {
+    private final String name;
+    private final Planning planning;
+
+    Preparing(String name, Planning planning) {
+      this.name = name;
+      this.planning = planning;
+    }
+
+    @Override
+    public boolean advance() {
+      if (!planning.advance()) {
+        return false;
+      }
+      session.statements().put(name, prepared());
+      client.out().signal(Outbox.Signal.PARSE_COMPLETE);
+      close();
+      return true;
+    }
+
+    @Override
+    public void close() {
+      planning.close();
+    }
+
+    private Prepared prepared() {
+      if (planning.statementCount() > 1) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+      }
+      if (planning.statementCount() == 0) {
+        return new Prepared(planning.text(), List.of(), null);
+      }
+      Plan plan = planning.plan();
+      List<SqlType> types = planning.constants() == null ? plan.parameterTypes() : List.of();
+      return new Prepared(planning.text(), types, plan.columns());
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.tidemark.gateway.wire;
+
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+
+/** Which parameters or result columns are in binary: none, all, or each as it says. */
+record Formats(boolean[] binary) {
+  static final Formats TEXT = new Formats(new boolean[0]);
+
+  static Formats read(Message message) {
+    boolean[] binary = new boolean[message.uint16()];
+    for (int i = 0; i < binary.length; i++) {
+      int code = message.uint16();
+      if (code > 1) {
+        throw new SqlException(
+            SqlState.INVALID_PARAMETER_VALUE, "unsupported format code: " + code);
+      }
+      binary[i] = code == 1;
+    }
+    return binary.length == 0 ? TEXT : new Formats(binary);
+  }
+
+  void checkCovers(int count, String things) {
+    if (binary.length > 1 && binary.length != count) {
+      throw Message.violation(
+          "bind message has %d formats for %d %s".formatted(binary.length, count, things));
+    }
+  }
+
+  boolean isBinary(int index) {
+    return binary.length > 0 && binary[binary.length == 1 ? 0 : index];
+  }
+}

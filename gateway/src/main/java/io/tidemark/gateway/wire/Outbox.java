@@ -1,0 +1,257 @@
+package io.tidemark.gateway.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.tidemark.gateway.copy.CopyWriter;
+import io.tidemark.gateway.format.BinaryFormat;
+import io.tidemark.gateway.format.WireType;
+import io.tidemark.gateway.session.Prepared;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes the server's messages. They gather in one buffer until the client needs them, so a whole
+ * exchange costs one write.
+ */
+final class Outbox {
+  private static final int FIRST_BUFFER_BYTES = 512;
+  private static final int CHUNK_BYTES = 32 << 10;
+  private static final ThreadLocal<BytesVector> SCRATCH = ThreadLocal.withInitial(BytesVector::new);
+
+  private final Channel channel;
+  private ByteBuf out = Unpooled.EMPTY_BUFFER;
+
+  /** Where the last whole message ends. An error may interrupt the one after it. */
+  private int complete;
+
+  private boolean flushWanted;
+
+  Outbox(Channel channel) {
+    this.channel = channel;
+  }
+
+  /**
+   * Returns whether more may be written. If not, the channel says when the client has caught up.
+   */
+  boolean hasRoom() {
+    if (complete >= CHUNK_BYTES) {
+      flush();
+    }
+    return channel.isWritable();
+  }
+
+  void flushSoon() {
+    flushWanted = true;
+  }
+
+  void flushIfWanted() {
+    if (flushWanted) {
+      flush();
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+  void flush() {
+    flushWanted = false;
+    if (complete > 0) {
+      ByteBuf messages = out.writerIndex(complete);
+      out = Unpooled.EMPTY_BUFFER;
+      complete = 0;
+      channel.writeAndFlush(messages, channel.voidPromise());
+    }
+  }
+
+  void release() {
+    out.release();
+    out = Unpooled.EMPTY_BUFFER;
+    complete = 0;
+  }
+
+  /** Answers a request for encryption, with a lone byte and no message around it. */
+  void declineEncryption() {
+    buffer().writeByte('N');
+    complete = out.writerIndex();
+    flushSoon();
+  }
+
+  void negotiateProtocol(int version, List<String> unknownOptions) {
+    begin('v').writeInt(version).writeInt(unknownOptions.size());
+    unknownOptions.forEach(this::string);
+    end();
+  }
+
+  void authenticated() {
+    begin('R').writeInt(0);
+    end();
+  }
+
+  void cancelKey(long key) {
+    begin('K').writeLong(key);
+    end();
+  }
+
+  void parameterStatus(String name, String value) {
+    begin('S');
+    string(name);
+    string(value);
+    end();
+  }
+
+  void readyForQuery(Session.Status status) {
+    begin('Z')
+        .writeByte(
+            switch (status) {
+              case IMPLICIT -> 'I';
+              case IN_BLOCK -> 'T';
+              case FAILED -> 'E';
+            });
+    end();
+    flushSoon();
+  }
+
+  /** The messages that have no fields. */
+  enum Signal {
+    PARSE_COMPLETE('1'),
+    BIND_COMPLETE('2'),
+    CLOSE_COMPLETE('3'),
+    COPY_DONE('c'),
+    EMPTY_QUERY('I'),
+    NO_DATA('n'),
+    PORTAL_SUSPENDED('s');
+
+    private final char type;
+
+    Signal(char type) {
+      this.type = type;
+    }
+  }
+
+  void signal(Signal signal) {
+    begin(signal.type);
+    end();
+  }
+
+  void commandComplete(String tag) {
+    begin('C');
+    string(tag);
+    end();
+  }
+
+  void parameterDescription(List<SqlType> types) {
+    begin('t').writeShort(types.size());
+    types.forEach(type -> out.writeInt(WireType.oidOf(type)));
+    end();
+  }
+
+  void rowDescription(@Nullable List<Column> columns, Formats formats) {
+    if (columns == null) {
+      signal(Signal.NO_DATA);
+      return;
+    }
+    begin('T').writeShort(columns.size());
+    for (int i = 0; i < columns.size(); i++) {
+      SqlType type = columns.get(i).type();
+      string(columns.get(i).name());
+      out.writeInt(0).writeShort(0); // No table, and no position in one.
+      out.writeInt(WireType.oidOf(type)).writeShort(WireType.sizeOf(type));
+      out.writeInt(WireType.modifierOf(type)).writeShort(formats.isBinary(i) ? 1 : 0);
+    }
+    end();
+  }
+
+  void dataRow(List<Column> columns, Formats formats, Batch batch, int row) {
+    begin('D').writeShort(columns.size());
+    for (int i = 0; i < columns.size(); i++) {
+      SqlType type = columns.get(i).type();
+      Vector vector = batch.column(i);
+      if (formats.isBinary(i) || vector.isNull(row)) {
+        BinaryFormat.write(type, vector, row, out);
+      } else {
+        BytesVector text = SCRATCH.get();
+        text.clear();
+        TextFormat.format(type, vector, row, text);
+        out.writeInt(text.lengths[0]).writeBytes(text.data, text.starts[0], text.lengths[0]);
+      }
+    }
+    end();
+  }
+
+  void startCopyIn(int columnCount) {
+    startCopy('G', columnCount);
+    flushSoon();
+  }
+
+  void startCopyOut(CopyWriter writer) {
+    startCopy('H', writer.columnCount());
+    if (writer.hasHeader()) {
+      writer.writeHeader(begin('d'));
+      end();
+    }
+  }
+
+  void copyRow(CopyWriter writer, Batch batch, int row) {
+    writer.writeRow(batch, row, begin('d'));
+    end();
+  }
+
+  void error(String severity, SqlException error, @Nullable String detail) {
+    begin('E');
+    field('S', severity);
+    field('V', severity);
+    field('C', error.state().code());
+    field('M', error.getMessage());
+    if (detail != null) {
+      field('D', detail);
+    }
+    if (error.getMessage().equals(Prepared.RESULT_CHANGED)) {
+      // The name of the routine in PostgreSQL, by which drivers recognise this error.
+      field('R', "RevalidateCachedQuery");
+    }
+    out.writeByte(0);
+    end();
+    flushSoon();
+  }
+
+  private void startCopy(char type, int columnCount) {
+    // Zero means text, first for the whole and then for each column.
+    begin(type).writeByte(0).writeShort(columnCount).writeZero(Short.BYTES * columnCount);
+    end();
+  }
+
+  private void field(char code, String value) {
+    out.writeByte(code);
+    // A message may quote bad input, in which a zero would end the field early.
+    string(value.replace('\0', ' '));
+  }
+
+  private void string(String text) {
+    out.writeCharSequence(text, StandardCharsets.UTF_8);
+    out.writeByte(0);
+  }
+
+  private ByteBuf buffer() {
+    if (out.capacity() == 0) {
+      out = channel.alloc().ioBuffer(FIRST_BUFFER_BYTES);
+    }
+    return out.writerIndex(complete);
+  }
+
+  private ByteBuf begin(char type) {
+    return buffer().writeByte(type).writeInt(0);
+  }
+
+  private void end() {
+    out.setInt(complete + 1, out.writerIndex() - complete - 1);
+    complete = out.writerIndex();
+  }
+}

@@ -1,0 +1,115 @@
+package io.tidemark.gateway.wire;
+
+import io.tidemark.gateway.planning.Plan;
+import io.tidemark.gateway.planning.SqlText;
+import io.tidemark.gateway.session.Planning;
+import io.tidemark.gateway.session.Prepared;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.plan.Statement;
+import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.Vector;
+import org.jspecify.annotations.Nullable;
+
+/** A prepared statement with its parameters. It gets its epoch and plan when first executed. */
+final class Portal implements Task {
+  private final Client client;
+  private final Prepared statement;
+  private final Vector[] parameters;
+  private final Formats formats;
+  private Planning planning;
+  private @Nullable Running running;
+  private long limit;
+  private boolean finished;
+  private boolean replanned;
+
+  Portal(Client client, Prepared statement, Vector[] parameters, Formats formats) {
+    this.client = client;
+    this.statement = statement;
+    this.parameters = parameters;
+    this.formats = formats;
+    planning = new Planning(client.session(), statement.text(), 0);
+  }
+
+  void describe() {
+    client.out().rowDescription(statement.columns(), formats);
+  }
+
+  /** Returns the task that sends at most this many more rows, or with zero all. */
+  Task execute(int maxRows) {
+    if (finished && statement.columns() == null) {
+      throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run");
+    }
+    limit = maxRows > 0 ? maxRows : Long.MAX_VALUE;
+    return this;
+  }
+
+  @Override
+  public boolean advance() {
+    if (finished) {
+      client.out().commandComplete("SELECT 0");
+      return true;
+    }
+    if (running == null) {
+      if (!planning.advance()) {
+        return false;
+      }
+      if (planning.statementCount() == 0) {
+        client.out().signal(Outbox.Signal.EMPTY_QUERY);
+        return true;
+      }
+      Plan plan = planning.plan();
+      if (planning.constants() == null
+          && !plan.parameterTypes().equals(statement.parameterTypes())) {
+        return advanceWithPromisedTypes(plan);
+      }
+      statement.checkResultOf(plan);
+      // Whether a write is a transaction of its own depends on what the client sends next.
+      int next = plan.statement() instanceof Statement.Write ? client.in().nextCommandType() : 0;
+      if (next == Inbox.NONE) {
+        planning.holdEpoch();
+        return false;
+      }
+      running = new Running(client, planning, parameters, formats, next == Message.SYNC);
+    }
+    switch (running.advance(limit)) {
+      case BLOCKED -> {
+        return false;
+      }
+      case SUSPENDED -> client.out().signal(Outbox.Signal.PORTAL_SUSPENDED);
+      case DONE -> {
+        client.out().commandComplete(running.tag());
+        close();
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void close() {
+    finished = true;
+    if (running != null) {
+      running.close();
+      running = null;
+    }
+    planning.close();
+  }
+
+  /** A new catalog may suggest other types for the parameters than the client has been told. */
+  private boolean advanceWithPromisedTypes(Plan plan) {
+    Session session = client.session();
+    SqlText text =
+        session
+            .services()
+            .plans()
+            .parseAsWritten(statement.text().sql(), statement.parameterTypes());
+    if (replanned) {
+      throw new InvariantViolation("declared parameter types became " + plan.parameterTypes());
+    }
+    replanned = true;
+    planning.close();
+    planning = new Planning(session, text, 0);
+    return advance();
+  }
+}

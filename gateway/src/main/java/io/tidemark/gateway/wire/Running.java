@@ -1,0 +1,140 @@
+package io.tidemark.gateway.wire;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.gateway.copy.CopyReader;
+import io.tidemark.gateway.execution.CopyingIn;
+import io.tidemark.gateway.execution.CopyingOut;
+import io.tidemark.gateway.execution.Execution;
+import io.tidemark.gateway.execution.Executions;
+import io.tidemark.gateway.session.Planning;
+import io.tidemark.query.Step;
+import io.tidemark.types.Batch;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.Vector;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Moves a started statement's rows and COPY data between it and the client. */
+final class Running implements AutoCloseable {
+  private static final int ROWS_PER_TURN = 2048;
+
+  /** How far a statement has come. */
+  enum Progress {
+    BLOCKED,
+    /** It has sent as many rows as the client asked for. */
+    SUSPENDED,
+    DONE
+  }
+
+  private final Client client;
+  private final Planning planning;
+  private final Execution execution;
+  private final Formats formats;
+  private final List<Column> columns;
+  private boolean receiving;
+  private @Nullable Batch batch;
+  private int row;
+  private long rowsSent;
+
+  Running(Client client, Planning planning, Vector[] parameters, Formats formats, boolean last) {
+    this.client = client;
+    this.planning = planning;
+    this.formats = formats;
+    columns = Objects.requireNonNullElse(planning.plan().columns(), List.of());
+    Vector[] values = Objects.requireNonNullElse(planning.constants(), parameters);
+    execution = Executions.start(client.session(), planning, values, last);
+    if (execution instanceof CopyingIn copy) {
+      client.out().startCopyIn(copy.reader().columnCount());
+      receiving = true;
+    } else if (execution instanceof CopyingOut copy) {
+      client.out().startCopyOut(copy.writer());
+    }
+  }
+
+  /** Goes on until the statement has sent {@code limit} rows since it was last suspended. */
+  Progress advance(long limit) {
+    if (receiving && execution instanceof CopyingIn copy && !receive(copy.reader())) {
+      return Progress.BLOCKED;
+    }
+    for (int sentThisTurn = 0; ; sentThisTurn++) {
+      if (rowsSent == limit && !(execution instanceof CopyingOut)) {
+        planning.holdEpoch();
+        rowsSent = 0;
+        return Progress.SUSPENDED;
+      }
+      if (batch == null || row == batch.size()) {
+        batch = null;
+        switch (execution.next()) {
+          case Step.Rows rows -> {
+            batch = rows.batch();
+            row = 0;
+          }
+          case Step.Wait wait -> {
+            client.session().waiter().await(wait.ready());
+            return Progress.BLOCKED;
+          }
+          case Step.Done _ -> {
+            if (execution instanceof CopyingOut) {
+              client.out().signal(Outbox.Signal.COPY_DONE);
+            }
+            return Progress.DONE;
+          }
+        }
+      }
+      if (!client.out().hasRoom()) {
+        planning.holdEpoch();
+        return Progress.BLOCKED;
+      }
+      if (sentThisTurn == ROWS_PER_TURN) {
+        client.session().waiter().yieldToOthers();
+        return Progress.BLOCKED;
+      }
+      send(requireNonNull(batch));
+    }
+  }
+
+  String tag() {
+    return execution.tag(rowsSent);
+  }
+
+  @Override
+  public void close() {
+    execution.close();
+  }
+
+  private void send(Batch rows) {
+    if (execution instanceof CopyingOut copy) {
+      client.out().copyRow(copy.writer(), rows, row);
+    } else {
+      client.out().dataRow(columns, formats, rows, row);
+    }
+    row++;
+    rowsSent++;
+  }
+
+  /** Returns true once the client has sent all of its data. */
+  private boolean receive(CopyReader reader) {
+    while (receiving) {
+      int type = client.in().nextType();
+      if (type == Inbox.NONE) {
+        return false;
+      }
+      Message message = client.in().take();
+      switch (type) {
+        case Message.COPY_DATA -> reader.read(message.rest());
+        case Message.COPY_DONE -> receiving = false;
+        case Message.COPY_FAIL ->
+            throw new SqlException(
+                SqlState.QUERY_CANCELED, "COPY from stdin failed: " + message.string());
+        // Drivers send these after any statement, before they know that it is a COPY.
+        case Message.FLUSH, Message.SYNC -> {}
+        default -> throw Message.violation("unexpected message type " + type + " during COPY");
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,92 @@
+package io.tidemark.gateway.wire;
+
+import io.tidemark.gateway.session.Setting;
+import io.tidemark.gateway.session.Settings;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** What a client asks for in a message before its session begins. */
+sealed interface Startup {
+  int VERSION_3_0 = 3 << 16;
+  int CANCEL_CODE = 80877102;
+  int SSL_CODE = 80877103;
+  int GSS_CODE = 80877104;
+
+  /** A request for TLS or GSSAPI. */
+  record Encrypt() implements Startup {}
+
+  /** A request to cancel another connection's statement. */
+  record Cancel(long key) implements Startup {}
+
+  /**
+   * A request for a session.
+   *
+   * @param extensions the protocol's optional features that it names; none is supported
+   */
+  record Connect(int version, List<String> extensions, Settings settings) implements Startup {
+    private static final String ONLY_NAME = "tidemark";
+    private static final Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([\\w-]+)=(\\S*)\\s*");
+
+    private static Connect read(int version, Message message) {
+      Map<String, String> fields = new LinkedHashMap<>();
+      for (String name = message.string(); !name.isEmpty(); name = message.string()) {
+        fields.put(name, message.string());
+      }
+      String user = fields.getOrDefault("user", "");
+      checkExists("role", user, SqlState.INVALID_AUTHORIZATION_SPECIFICATION);
+      checkExists("database", fields.getOrDefault("database", user), SqlState.INVALID_CATALOG_NAME);
+      List<String> extensions = new ArrayList<>();
+      Settings settings = Settings.DEFAULTS;
+      for (var field : fields.entrySet()) {
+        switch (field.getKey()) {
+          case "user", "database" -> {}
+          case "options" -> settings = withOptions(settings, field.getValue().strip());
+          // Drivers send their machine's zone unasked. They are told that the session's is UTC.
+          case String name when name.equalsIgnoreCase(Setting.TIME_ZONE.sqlName()) -> {}
+          case String name when name.startsWith("_pq_.") -> extensions.add(name);
+          case String name -> settings = settings.with(Setting.named(name), field.getValue());
+        }
+      }
+      return new Connect(version, extensions, settings);
+    }
+
+    private static void checkExists(String kind, String name, SqlState otherwise) {
+      if (!name.equals(ONLY_NAME)) {
+        throw new SqlException(
+            otherwise, "%s \"%s\" does not exist; use \"%s\"".formatted(kind, name, ONLY_NAME));
+      }
+    }
+
+    private static Settings withOptions(Settings settings, String options) {
+      Settings result = settings;
+      Matcher option = OPTION.matcher(options);
+      for (int at = 0; at < options.length(); at = option.end()) {
+        if (!option.region(at, options.length()).lookingAt()) {
+          throw SqlException.unsupported("the connection option " + options.substring(at));
+        }
+        result = result.with(Setting.named(option.group(1).replace('-', '_')), option.group(2));
+      }
+      return result;
+    }
+  }
+
+  static Startup read(Message message) {
+    int code = message.int32();
+    if (code == SSL_CODE || code == GSS_CODE) {
+      return new Encrypt();
+    }
+    if (code == CANCEL_CODE) {
+      return new Cancel(message.slice(Long.BYTES).readLong());
+    }
+    if (code >> 16 != VERSION_3_0 >> 16) {
+      throw SqlException.unsupported("frontend protocol " + (code >>> 16));
+    }
+    return Connect.read(code, message);
+  }
+}
