@@ -21,6 +21,10 @@
       <artifactId>tidemark-runtime</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.microraft</groupId>
+      <artifactId>microraft</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-fakes</artifactId>
       <scope>test</scope>

@@ -2,6 +2,7 @@ package io.tidemark.consensus;
 
 import io.tidemark.types.NodeId;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * One coordinator's end of a log that a majority of the coordinators keeps. All calls and callbacks
@@ -43,6 +44,18 @@ public interface ReplicatedLog {
    */
   boolean isCaughtUp();
 
-  /** Returns, for operators, what a node that is not caught up is waiting for. */
+  /**
+   * Returns, for operators, what this voter is waiting for, or "" if it is caught up, has a leader
+   * and can write to its disk.
+   */
   String waitingFor();
+
+  /**
+   * The operator's override: gives up on what these voters' disks held, so that this voter, which
+   * may be one of them, need not wait for them. Records that only they held are lost. It lasts
+   * until this process ends, and does nothing to a voter that already votes.
+   *
+   * @throws IllegalArgumentException if one of them is not a voter
+   */
+  void proceedWithout(Set<NodeId> lost);
 }

@@ -1,0 +1,139 @@
+package io.tidemark.consensus;
+
+import io.tidemark.consensus.log.Condition;
+import io.tidemark.consensus.log.LogStore;
+import io.tidemark.consensus.log.Operation;
+import io.tidemark.consensus.log.Position;
+import io.tidemark.consensus.log.Snapshot;
+import io.tidemark.consensus.raft.RaftEngine;
+import io.tidemark.consensus.wire.Message;
+import io.tidemark.consensus.wire.Voters;
+import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.NodeId;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+
+/** A voter that has been admitted: it takes part in Raft, and helps restarted voters in. */
+final class ActiveVoter implements RaftEngine.Listener {
+  private final Voters voters;
+  private final LogStore store;
+  private final ReplicatedLog.StateMachine machine;
+  private final RaftEngine raft;
+
+  /** The log that it started from holds every record that was committed before. */
+  private final Position startingEnd;
+
+  private final Queue<Operation> waiting = new ArrayDeque<>();
+  private final Set<Operation.Admit> admissionsUnderWay = new HashSet<>();
+  private Position applied = Position.START;
+  private int uncommitted;
+  private boolean leading;
+
+  ActiveVoter(
+      Platform platform,
+      Loop loop,
+      Voters voters,
+      LogStore store,
+      int entriesPerSnapshot,
+      ReplicatedLog.StateMachine machine) {
+    this.voters = voters;
+    this.store = store;
+    this.machine = machine;
+    startingEnd = store.log().end();
+    raft = new RaftEngine(platform, loop, voters, store, entriesPerSnapshot, this);
+  }
+
+  void receive(NodeId from, Message message) {
+    switch (message) {
+      case Message.Raft raftMessage -> raft.receive(from, raftMessage);
+      case Message.Survey survey ->
+          voters.answer(from, survey, Condition.INTACT, store.term(), store.log().history());
+      case Message.AskAdmission(long run) -> {
+        var admit = new Operation.Admit(from, run);
+        if (leading && admissionsUnderWay.add(admit)) {
+          append(admit);
+        }
+      }
+      case Message.Report _, Message.Admitted _ -> {}
+    }
+  }
+
+  void append(Operation operation) {
+    if (leading) {
+      waiting.add(operation);
+      fillWindow();
+    }
+  }
+
+  Optional<NodeId> leader() {
+    return raft.leader();
+  }
+
+  /** An entry of a later term shows that the rest of the starting log was never committed. */
+  boolean isCaughtUp() {
+    return !startingEnd.isAfter(applied);
+  }
+
+  String waitingFor() {
+    if (leader().isEmpty()) {
+      return "a majority of the coordinators " + voters.all() + " to elect a leader";
+    }
+    return isCaughtUp() ? "" : "the leader to commit the log up to entry " + startingEnd.index();
+  }
+
+  @Override
+  public void apply(Position position, Operation operation) {
+    applied = position;
+    if (leading) {
+      uncommitted--;
+      fillWindow();
+    }
+    switch (operation) {
+      case Operation.Apply(byte[] record) -> machine.apply(record);
+      case Operation.OpenTerm() -> setLeading(raft.leadsIn(position.term()));
+      case Operation.Admit admit -> {
+        if (admissionsUnderWay.remove(admit)) {
+          voters.send(
+              admit.voter(),
+              new Message.Admitted(admit.run(), new Snapshot(position, machine.snapshot())));
+        }
+      }
+    }
+  }
+
+  @Override
+  public byte[] snapshot() {
+    return machine.snapshot();
+  }
+
+  @Override
+  public void restore(Snapshot snapshot) {
+    applied = snapshot.position();
+    machine.restore(snapshot.state());
+  }
+
+  @Override
+  public void notLeading() {
+    waiting.clear();
+    admissionsUnderWay.clear();
+    uncommitted = 0;
+    setLeading(false);
+  }
+
+  private void setLeading(boolean now) {
+    if (now != leading) {
+      leading = now;
+      machine.leadershipChanged(now);
+    }
+  }
+
+  private void fillWindow() {
+    for (; uncommitted < RaftEngine.WINDOW && !waiting.isEmpty(); uncommitted++) {
+      raft.replicate(waiting.remove());
+    }
+  }
+}

@@ -1,0 +1,3 @@
+package io.tidemark.consensus.log;
+
+public record Entry(Position position, Operation operation) {}

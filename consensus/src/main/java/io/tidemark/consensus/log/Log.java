@@ -1,0 +1,60 @@
+package io.tidemark.consensus.log;
+
+import io.tidemark.types.InvariantViolation;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A log that can change, in memory. */
+public final class Log {
+  private final List<Entry> entries;
+  private Snapshot snapshot;
+
+  public Log(History history) {
+    snapshot = history.snapshot();
+    entries = new ArrayList<>(history.entries());
+  }
+
+  public History history() {
+    return new History(snapshot, List.copyOf(entries));
+  }
+
+  public Position end() {
+    return entries.isEmpty() ? snapshot.position() : entries.getLast().position();
+  }
+
+  /** Returns the position of the snapshot or of an entry after it. */
+  public Position positionAt(long index) {
+    return index == snapshot.position().index()
+        ? snapshot.position()
+        : entries.get(offsetOf(index)).position();
+  }
+
+  List<Entry> entriesFrom(long index) {
+    return List.copyOf(entries.subList(offsetOf(index), entries.size()));
+  }
+
+  /** Drops the entries from the index on, and adds these. */
+  void replaceFrom(long index, List<Entry> replacements) {
+    entries.subList(offsetOf(index), entries.size()).clear();
+    for (Entry entry : replacements) {
+      if (entry.position().index() != end().index() + 1) {
+        throw new InvariantViolation(entry.position() + " cannot follow " + end());
+      }
+      entries.add(entry);
+    }
+  }
+
+  /**
+   * Keeps the entries after the snapshot only if they continue the history that it was taken of.
+   */
+  void setSnapshot(Snapshot newer) {
+    long index = newer.position().index();
+    boolean continued = index <= end().index() && positionAt(index).equals(newer.position());
+    entries.subList(0, continued ? offsetOf(index + 1) : entries.size()).clear();
+    snapshot = newer;
+  }
+
+  private int offsetOf(long index) {
+    return Math.clamp(index - snapshot.position().index() - 1, 0, entries.size());
+  }
+}

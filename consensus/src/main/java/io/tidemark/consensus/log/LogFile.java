@@ -1,0 +1,96 @@
+package io.tidemark.consensus.log;
+
+import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.Disk;
+import io.tidemark.types.NodeId;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A voter's one file: an image of its state, and then updates. Calls block. Whom it voted for is
+ * not kept, because a restarted voter never votes in a term that it finds under way.
+ */
+public final class LogFile {
+  /** What could be read. A damaged file still gives the log up to the damage. */
+  public record Contents(Condition condition, int term, History history) {}
+
+  record Image(List<NodeId> voters, int term, History history) {}
+
+  /** Sets the term, and replaces the entries from an index on. */
+  record Update(int term, long fromIndex, List<Entry> entries) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
+  private static final String FOLDER = "consensus";
+  private static final String NAME = "log";
+
+  private final Disk folder;
+  private final List<NodeId> voters;
+  private Disk.@Nullable File appender;
+
+  public LogFile(Disk dataFolder, List<NodeId> voters) {
+    folder = dataFolder.folder(FOLDER);
+    this.voters = voters;
+  }
+
+  public boolean exists() {
+    return folder.list().contains(NAME);
+  }
+
+  /**
+   * Throws an {@link IllegalStateException} if the file is for other voters or of another format.
+   */
+  public Contents read() {
+    if (!exists()) {
+      return new Contents(Condition.EMPTY, 0, History.EMPTY);
+    }
+    Blocks.Scan scan = Blocks.scan(readableBytes());
+    if (scan.bodies().isEmpty()) {
+      return new Contents(Condition.DAMAGED, 0, History.EMPTY);
+    }
+    Image image = Codec.decode(scan.bodies().getFirst(), Image.class);
+    if (!image.voters().equals(voters)) {
+      throw new IllegalStateException(
+          "this cluster was created with the coordinators " + image.voters() + ", not " + voters);
+    }
+    int term = image.term();
+    var log = new Log(image.history());
+    for (byte[] body : scan.bodies().subList(1, scan.bodies().size())) {
+      Update update = Codec.decode(body, Update.class);
+      term = update.term();
+      log.replaceFrom(update.fromIndex(), update.entries());
+    }
+    return new Contents(scan.damaged() ? Condition.DAMAGED : Condition.INTACT, term, log.history());
+  }
+
+  /** Replaces the file, atomically and durably. */
+  public void rewrite(int term, History history) {
+    Disk.File old = appender;
+    appender = null;
+    if (old != null) {
+      old.close();
+    }
+    folder.replace(NAME, Blocks.frame(Codec.encode(new Image(voters, term, history))));
+  }
+
+  /** Appends durably. After a start or a failure, the file must be rewritten first. */
+  void append(Update update) {
+    if (appender == null) {
+      appender = folder.open(NAME);
+    }
+    appender.append(ByteBuffer.wrap(Blocks.frame(Codec.encode(update))));
+    appender.sync();
+  }
+
+  private byte[] readableBytes() {
+    try {
+      return folder.readAll(NAME);
+    } catch (UncheckedIOException e) {
+      LOG.error("The coordinators' log cannot be read, and counts as damaged", e);
+      return new byte[0];
+    }
+  }
+}

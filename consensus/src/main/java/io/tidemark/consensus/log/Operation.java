@@ -1,0 +1,17 @@
+package io.tidemark.consensus.log;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.types.NodeId;
+
+/** What a log entry asks for. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Operation {
+  /** Gives the record to the state machine. */
+  record Apply(byte[] record) implements Operation {}
+
+  /** A leader's first entry. Once it is committed, so is everything before it. */
+  record OpenTerm() implements Operation {}
+
+  /** Shows, by being committed, that a quorum works without this run of a restarted voter. */
+  record Admit(NodeId voter, long run) implements Operation {}
+}

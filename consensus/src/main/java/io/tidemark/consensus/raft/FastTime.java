@@ -1,0 +1,46 @@
+package io.tidemark.consensus.raft;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+
+/**
+ * MicroRaft's clock. Its timeouts are whole seconds, so this clock runs fast. It stands still while
+ * the loop is stalled, so that a voter does not blame the others for its own pause.
+ */
+final class FastTime extends java.time.Clock {
+  /** One of MicroRaft's seconds is 50 ms. */
+  static final int SPEED = 20;
+
+  private static final long MAX_STEP_NANOS = Duration.ofMillis(150).toNanos();
+
+  private final io.tidemark.runtime.Clock clock;
+  private long lastNanos;
+
+  /** MicroRaft starts as if it had last heard from a leader at time zero. */
+  private Instant now = Instant.EPOCH.plus(Duration.ofDays(1));
+
+  FastTime(io.tidemark.runtime.Clock clock) {
+    this.clock = clock;
+    lastNanos = clock.nanos();
+  }
+
+  @Override
+  public Instant instant() {
+    long nanos = clock.nanos();
+    now = now.plusNanos(Math.min(nanos - lastNanos, MAX_STEP_NANOS) * SPEED);
+    lastNanos = nanos;
+    return now;
+  }
+
+  @Override
+  public ZoneId getZone() {
+    return ZoneOffset.UTC;
+  }
+
+  @Override
+  public java.time.Clock withZone(ZoneId zone) {
+    return this;
+  }
+}

@@ -1,0 +1,52 @@
+package io.tidemark.consensus.raft;
+
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.FlushTask;
+import io.microraft.impl.task.HeartbeatTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.impl.task.PreVoteTimeoutTask;
+import io.tidemark.runtime.Loop;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs MicroRaft's tasks on a loop, in {@link FastTime}, except for two that {@link RaftEngine}
+ * replaces.
+ */
+final class LoopExecutor implements RaftNodeExecutor {
+  private final Loop loop;
+  private final RandomGenerator random;
+  private final Runnable onCandidacy;
+
+  LoopExecutor(Loop loop, RandomGenerator random, Runnable onCandidacy) {
+    this.loop = loop;
+    this.random = random;
+    this.onCandidacy = onCandidacy;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(task);
+  }
+
+  @Override
+  public void submit(Runnable task) {
+    // A flush task would count the leader's own entries as durable before they are.
+    if (!(task instanceof FlushTask)) {
+      loop.execute(task);
+    }
+  }
+
+  @Override
+  public void schedule(Runnable task, long delay, TimeUnit unit) {
+    long nanos = unit.toNanos(delay) / FastTime.SPEED;
+    switch (task) {
+      case LeaderElectionTimeoutTask _ -> onCandidacy.run();
+      // Voters that started together would otherwise stand for election at the same moment.
+      case PreVoteTimeoutTask _, HeartbeatTask _ ->
+          loop.schedule(Duration.ofNanos(random.nextLong(nanos / 2, nanos * 3 / 2)), task);
+      default -> loop.schedule(Duration.ofNanos(nanos), task);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.tidemark.consensus.raft;
+
+import io.microraft.statemachine.StateMachine;
+import io.tidemark.consensus.log.Log;
+import io.tidemark.consensus.log.Operation;
+import io.tidemark.consensus.log.Snapshot;
+import io.tidemark.runtime.Platform;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Passes MicroRaft's calls on. MicroRaft would log a failure and go on with a state that differs.
+ */
+final class MachineAdapter implements StateMachine {
+  private final Platform platform;
+  private final Log log;
+  private final RaftEngine.Listener listener;
+
+  MachineAdapter(Platform platform, Log log, RaftEngine.Listener listener) {
+    this.platform = platform;
+    this.log = log;
+    this.listener = listener;
+  }
+
+  static void haltOnFailure(Platform platform, Runnable call) {
+    try {
+      call.run();
+    } catch (RuntimeException | Error failure) {
+      platform.halt(failure);
+    }
+  }
+
+  @Override
+  public Object runOperation(long index, Object operation) {
+    haltOnFailure(platform, () -> listener.apply(log.positionAt(index), (Operation) operation));
+    return index;
+  }
+
+  @Override
+  public void takeSnapshot(long index, Consumer<Object> chunks) {
+    haltOnFailure(platform, () -> chunks.accept(listener.snapshot()));
+  }
+
+  @Override
+  public void installSnapshot(long index, List<Object> chunks) {
+    haltOnFailure(
+        platform,
+        () -> listener.restore(new Snapshot(log.positionAt(index), (byte[]) chunks.getFirst())));
+  }
+
+  @Override
+  public Object getNewTermOperation() {
+    return new Operation.OpenTerm();
+  }
+}

@@ -1,0 +1,190 @@
+package io.tidemark.consensus.raft;
+
+import io.microraft.RaftConfig;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.report.RaftNodeReport;
+import io.tidemark.consensus.log.LogStore;
+import io.tidemark.consensus.log.Operation;
+import io.tidemark.consensus.log.Position;
+import io.tidemark.consensus.log.Snapshot;
+import io.tidemark.consensus.wire.Message;
+import io.tidemark.consensus.wire.Voters;
+import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Random;
+import java.util.random.RandomGenerator;
+
+/** A running MicroRaft node. This class makes all the calls that go beyond its public interface. */
+public final class RaftEngine {
+  /** What Raft asks of its user. Positions are of committed entries. */
+  public interface Listener {
+    void apply(Position position, Operation operation);
+
+    byte[] snapshot();
+
+    void restore(Snapshot snapshot);
+
+    /** Says that this voter does not lead, whether or not it did. */
+    void notLeading();
+  }
+
+  /** How many uncommitted entries the user may have in the log. */
+  public static final int WINDOW = 64;
+
+  private static final Duration FIRST_CANDIDACY = Duration.ofMillis(200);
+  private static final Duration SPLIT_CANDIDACY = Duration.ofMillis(20);
+  private static final int MAX_DOUBLINGS = 8;
+  private static final Duration LONGEST_CANDIDACY = Duration.ofSeconds(3);
+
+  private final Platform platform;
+  private final Loop loop;
+  private final LogStore store;
+  private final Listener listener;
+  private final RandomGenerator random;
+  private final Gate gate;
+  private final RaftNodeImpl node;
+  private int lostElections;
+  private int refusals;
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure to start comes as a report.
+  public RaftEngine(
+      Platform platform,
+      Loop loop,
+      Voters voters,
+      LogStore store,
+      int entriesPerSnapshot,
+      Listener listener) {
+    this.platform = platform;
+    this.loop = loop;
+    this.store = store;
+    this.listener = listener;
+    random = platform.newRandom();
+    var models = new Models(voters);
+    gate = new Gate(voters, store, new Translator(models, voters.run()), platform.clock());
+    node =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(Translator.GROUP)
+                .setRestoredState(models.restoredState(store.term(), store.log().history()))
+                .setConfig(config(entriesPerSnapshot))
+                .setExecutor(new LoopExecutor(loop, random, this::limitCandidacy))
+                .setClock(new FastTime(platform.clock()))
+                .setRandom(new Random(random.nextLong()))
+                .setTransport(gate)
+                .setStore(new StoreAdapter(store))
+                .setStateMachine(new MachineAdapter(platform, store.log(), listener))
+                .setRaftNodeReportListener(this::onReport)
+                .build();
+    store.onSync(this::countOwnCopy);
+    node.start();
+  }
+
+  public void receive(NodeId from, Message.Raft message) {
+    // MicroRaft ignores the term of a refusal. A voter with the best log but an old term would
+    // then never be heard, and never let another win.
+    if (message instanceof Message.PreVote(int term, boolean granted)
+        && !granted
+        && term > store.term() + 1) {
+      node.toFollower(term);
+    }
+    // With the old leader dead, this many refusals leave no majority: the vote is likely split.
+    if (message instanceof Message.Vote vote
+        && !vote.granted()
+        && hasRole(RaftRole.CANDIDATE, vote.term())
+        && ++refusals == node.state().votingMemberCount() / 2) {
+      endCandidacyAfter(SPLIT_CANDIDACY);
+    }
+    gate.receive(from, message, node::handle);
+  }
+
+  /** Appends the operation if this voter still leads. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The listener learns the outcome.
+  public void replicate(Operation operation) {
+    node.replicate(operation);
+  }
+
+  public boolean leadsIn(int term) {
+    return hasRole(RaftRole.LEADER, term);
+  }
+
+  public Optional<NodeId> leader() {
+    return Optional.ofNullable(node.getLeaderEndpoint()).map(Member::nodeOf);
+  }
+
+  /**
+   * In real time: a heartbeat every 50 ms, an election after 400 ms without one, a new try after
+   * 50.
+   */
+  private static RaftConfig config(int entriesPerSnapshot) {
+    return RaftConfig.newBuilder()
+        .setLeaderHeartbeatPeriodSecs(1)
+        .setLeaderHeartbeatTimeoutSecs(8)
+        .setLeaderElectionTimeoutMillis(1000)
+        .setCommitCountToTakeSnapshot(entriesPerSnapshot)
+        .setAppendEntriesRequestBatchSize(WINDOW)
+        // Leaves room for the first entries of many leaders that commit nothing.
+        .setMaxPendingLogEntryCount(64 * WINDOW)
+        .setTransferSnapshotsFromFollowersEnabled(false)
+        .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
+        .build();
+  }
+
+  private boolean hasRole(RaftRole role, int term) {
+    return node.state().role() == role && node.state().term() == term;
+  }
+
+  private void countOwnCopy(Position durable) {
+    LeaderState leader = node.state().leaderState();
+    if (leadsIn(durable.term()) && durable.index() > leader.flushedLogIndex()) {
+      leader.flushedLogIndex(durable.index());
+      node.tryAdvanceCommitIndex();
+    }
+  }
+
+  /**
+   * Sends a candidate that does not win back to asking for pre-votes. MicroRaft would raise its
+   * term again and again, and depose the leader on its return. Each try gets longer, for slow
+   * disks.
+   */
+  private void limitCandidacy() {
+    refusals = 0;
+    endCandidacyAfter(FIRST_CANDIDACY);
+  }
+
+  private void endCandidacyAfter(Duration firstLimit) {
+    int term = store.term();
+    long nanos =
+        Math.min(
+            firstLimit.toNanos() << Math.min(lostElections, MAX_DOUBLINGS),
+            LONGEST_CANDIDACY.toNanos());
+    store.whenDurable(() ->
+        loop.schedule(
+            Duration.ofNanos(random.nextLong(nanos, nanos * 3 / 2)),
+            () -> {
+              if (hasRole(RaftRole.CANDIDATE, term)) {
+                lostElections++;
+                node.toFollower(term);
+              }
+            }));
+  }
+
+  private void onReport(RaftNodeReport report) {
+    if (report.getStatus() == RaftNodeStatus.TERMINATED) {
+      platform.halt(new InvariantViolation("Raft has stopped: " + report));
+    }
+    if (report.getTerm().getLeaderEndpoint() != null) {
+      lostElections = 0;
+    }
+    if (report.getRole() != RaftRole.LEADER) {
+      MachineAdapter.haltOnFailure(platform, listener::notLeading);
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** MicroRaft, fitted to our loops, disk and network. */
+@NullMarked
+package io.tidemark.consensus.raft;
+
+import org.jspecify.annotations.NullMarked;
