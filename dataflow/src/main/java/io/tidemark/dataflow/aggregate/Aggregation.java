@@ -1,33 +1,74 @@
 package io.tidemark.dataflow.aggregate;
 
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.plan.Rel;
 import io.tidemark.types.Batch;
-import io.tidemark.types.SqlException;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Vector;
+import java.util.Arrays;
 
 /**
  * GROUP BY for one run of a query, in memory. Each shard adds its rows and hands over a partial
  * result, and the gateway merges these and finishes. It belongs to one thread.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Aggregation {
-  public Aggregation(Rel.Aggregate aggregate) {}
+  private final AggregateSpec spec;
+  private final Feed feed;
+  private final GroupTable table;
+  private final Records[] received = {new Records()};
+
+  public Aggregation(Rel.Aggregate aggregate) {
+    spec = AggregateSpec.of(aggregate, false);
+    feed = Feed.of(spec, Exprs.columnsOf(spec.inputTypes()));
+    table = new GroupTable(spec);
+  }
 
   /** Adds rows of the aggregate's input, whose weights must be positive. */
-  public void add(Batch rows) {}
+  public void add(Batch rows) {
+    Vector[] columns = feed.columns().stream().map(rows::column).toArray(Vector[]::new);
+    table.add(new Batch(columns, rows.size(), rows.weights()), feed);
+  }
 
   public int groupCount() {
-    return 0;
+    return table.size();
   }
 
   /** Returns all groups so far in a form for {@link #merge}, and forgets them. */
   public byte[] takePartial() {
-    throw SqlException.unsupported("aggregation");
+    BytesVector keys = table.keys();
+    BytesVector states = table.states();
+    byte[] partial = {};
+    int end = 0;
+    for (int group = 0; group < keys.size; group++) {
+      partial = Scratch.atLeast(partial, end + Records.room(keys, states, group));
+      end = Records.write(partial, end, 0, keys, states, group);
+    }
+    table.clear();
+    return Arrays.copyOf(partial, end);
   }
 
-  public void merge(byte[] partial) {}
+  public void merge(byte[] partial) {
+    Records.split(partial, partial.length, received);
+    table.merge(received[0].keys, received[0].values);
+  }
 
-  /** Returns the result, valid until the next call, and starts afresh. */
+  /**
+   * Returns the result and starts afresh.
+   *
+   * @throws SqlException if a result is out of its type's range
+   */
   public Batch finish() {
-    throw SqlException.unsupported("aggregation");
+    if (spec.keys().isEmpty()) {
+      table.addEmptyKey();
+    }
+    GroupDecoder decoder = new GroupDecoder(spec, Exprs.allColumns(spec.outputs().size()));
+    Batch rows = decoder.decode(table.keys(), table.states());
+    table.clear();
+    if (!decoder.failures().isEmpty()) {
+      throw decoder.failures().getFirst().error();
+    }
+    return rows;
   }
 }

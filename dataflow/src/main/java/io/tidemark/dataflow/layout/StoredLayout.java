@@ -1,9 +1,17 @@
 package io.tidemark.dataflow.layout;
 
+import io.tidemark.dataflow.graph.Input;
+import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.graph.Placement;
+import io.tidemark.dataflow.graph.ViewGraph;
+import io.tidemark.dataflow.graph.ViewGraphs;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
 import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
-import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
 import java.util.BitSet;
 import java.util.List;
 
@@ -11,11 +19,32 @@ import java.util.List;
  * How the rows of a view or a user's table are stored. It is immutable, and the same in every
  * catalog that has the relation.
  */
-@SuppressWarnings("DoNotCallSuggester")
-public interface StoredLayout {
+public sealed interface StoredLayout permits GroupedLayout, CountedLayout, KeyedLayout {
   static StoredLayout of(Catalog catalog, RelationId relation) {
-    throw SqlException.unsupported("reading " + catalog.get(relation).name());
+    return switch (catalog.get(relation)) {
+      case Relation.View view -> of(new ViewGraphs(catalog).of(view));
+      case Relation.Table table -> of(table);
+      case Relation.Source _, Relation.Virtual _ ->
+          throw new InvariantViolation("relation %s is not stored".formatted(relation));
+    };
   }
+
+  static StoredLayout of(ViewGraph graph) {
+    return switch (graph.nodes().getLast()) {
+      case Node.Grouping grouping -> new GroupedLayout(graph.view(), grouping, graph.output());
+      case Node.Storing(Input input, TableId table) ->
+          new CountedLayout(graph.view(), table, input.placement());
+      default -> throw new InvariantViolation(graph.view().name() + " ends without a table");
+    };
+  }
+
+  static StoredLayout of(Relation.Table table) {
+    boolean keyed = !table.primaryKey().isEmpty();
+    TableId id = new TableId(table.id(), ViewGraph.STORED_PART, keyed);
+    return keyed ? new KeyedLayout(table, id) : new CountedLayout(table, id, Placement.singleton());
+  }
+
+  Relation relation();
 
   /** Returns the table that holds the rows in each shard, which also says if it is ordered. */
   TableId table();
@@ -30,7 +59,9 @@ public interface StoredLayout {
   boolean hasWholeKey();
 
   /** Returns whether all rows are in the singleton shard. */
-  boolean isSingleton();
+  default boolean isSingleton() {
+    return shardKeyLength() == 0;
+  }
 
   /**
    * Returns how many of the {@link #keyColumns} pick the shard: 0 for the singleton shard, and more
@@ -39,10 +70,26 @@ public interface StoredLayout {
   int shardKeyLength();
 
   /** Returns an encoder of the first {@code columnCount} key columns, for one thread. */
-  KeyEncoder newKeyEncoder(int columnCount, int shardCount);
+  default KeyEncoder newKeyEncoder(int columnCount, int shardCount) {
+    List<SqlType> types =
+        keyColumns().subList(0, columnCount).stream().map(relation().types()::get).toList();
+    return new PrefixEncoder(types, shardKeyLength(), shardCount);
+  }
 
   /** Returns a decoder for one thread. Columns that are not wanted may be empty vectors. */
-  RowDecoder newDecoder(BitSet wanted);
+  default RowDecoder newDecoder(BitSet wanted) {
+    RowReader reader = newReader(wanted);
+    return (keys, values) -> {
+      Batch rows = reader.read(keys, values);
+      if (!reader.failures().isEmpty()) {
+        throw reader.failures().getFirst().in(relation());
+      }
+      return rows;
+    };
+  }
+
+  /** Like {@link #newDecoder}, for callers that go on past rows with errors. */
+  RowReader newReader(BitSet wanted);
 
   /** Returns a writer of a user's table, for one thread. */
   RowWriter newWriter();

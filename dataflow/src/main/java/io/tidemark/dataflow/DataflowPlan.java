@@ -1,0 +1,47 @@
+package io.tidemark.dataflow;
+
+import io.tidemark.dataflow.graph.Schedule;
+import io.tidemark.dataflow.lane.Lane;
+import io.tidemark.plan.Catalog;
+import io.tidemark.types.RelationId;
+import java.util.BitSet;
+
+/**
+ * How the views of one catalog run. It is immutable and shared by threads, and every node that
+ * makes it from the same catalog gets the same stages and parcels.
+ */
+public final class DataflowPlan {
+  private final Catalog catalog;
+  private final Schedule schedule;
+  private final int shardCount;
+
+  private DataflowPlan(Catalog catalog, int shardCount) {
+    this.catalog = catalog;
+    this.schedule = new Schedule(catalog);
+    this.shardCount = shardCount;
+  }
+
+  /**
+   * Plans all views, those that are still building too.
+   *
+   * @throws SqlException if a view's plan cannot be kept up to date
+   */
+  public static DataflowPlan of(Catalog catalog, int shardCount) {
+    return new DataflowPlan(catalog, shardCount);
+  }
+
+  /** Returns the number of the last stage, which is at least 1. */
+  public int lastStage() {
+    return schedule.lastStage();
+  }
+
+  /** Returns the columns of a source that some view reads. */
+  public BitSet columnsRead(RelationId source) {
+    return schedule.columnsRead(source);
+  }
+
+  /** Returns a dataflow for one thread. */
+  public Dataflow newDataflow() {
+    return new Lane(catalog, schedule, shardCount);
+  }
+}

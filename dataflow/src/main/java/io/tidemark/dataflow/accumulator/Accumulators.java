@@ -1,0 +1,53 @@
+package io.tidemark.dataflow.accumulator;
+
+import io.tidemark.plan.AggregateCall;
+import io.tidemark.types.DecimalVector;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.util.List;
+
+/** Picks the cheapest accumulator that is right for an aggregate and its input. */
+public final class Accumulators {
+  private Accumulators() {}
+
+  /**
+   * Returns a new accumulator for a call.
+   *
+   * @param retractable whether rows may come with negative weights
+   */
+  public static Accumulator of(AggregateCall call, List<SqlType> inputTypes, boolean retractable) {
+    if (call.argument() == AggregateCall.NONE) {
+      return new Count();
+    }
+    SqlType type = inputTypes.get(call.argument());
+    return switch (call.function()) {
+      case COUNT -> call.distinct() ? new DistinctCount(type, retractable) : new Count();
+      case SUM -> call.distinct() ? new DistinctSum(type, retractable) : sum(type, retractable);
+      case MIN -> extreme(type, false, retractable);
+      case MAX -> extreme(type, true, retractable);
+    };
+  }
+
+  static Accumulator sum(SqlType type, boolean retractable) {
+    return switch (type.kind()) {
+      case SMALLINT, INTEGER, BIGINT -> new ExactSum(false, retractable);
+      case NUMERIC -> new ExactSum(true, retractable);
+      case REAL, DOUBLE -> new FloatSum(type);
+      case INTERVAL -> new IntervalSum();
+      default -> throw SqlException.unsupported("a sum of " + type.kind());
+    };
+  }
+
+  public static Accumulator extreme(SqlType type, boolean maximum, boolean retractable) {
+    if (retractable) {
+      return new RetractableExtreme(type, maximum);
+    }
+    return switch (Vector.of(type)) {
+      case LongVector _ -> new LongExtreme(maximum);
+      case DecimalVector _ -> new DecimalExtreme(maximum);
+      default -> new BytesExtreme(type, maximum);
+    };
+  }
+}

@@ -1,0 +1,132 @@
+package io.tidemark.dataflow.accumulator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.types.DecimalVector;
+import io.tidemark.types.Vector;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The minimum or maximum of numerics that are never retracted. Of equal values it keeps the one
+ * with the smallest scale, whatever their order. A state is the group's tag and then its value.
+ */
+final class DecimalExtreme extends Accumulator {
+  private static final byte EMPTY = 0;
+  private static final byte WIDE = 1;
+
+  /** The tag of a value that fits a long is its scale plus this. */
+  private static final byte FIRST_SCALE = 2;
+
+  private final boolean maximum;
+  private final Map<Integer, BigDecimal> wide = new HashMap<>();
+  private long[] unscaled = {};
+  private byte[] tags = {};
+
+  DecimalExtreme(boolean maximum) {
+    this.maximum = maximum;
+  }
+
+  @Override
+  public void reserve(int groupCount) {
+    unscaled = Scratch.atLeast(unscaled, groupCount);
+    tags = Scratch.atLeast(tags, groupCount);
+  }
+
+  @Override
+  public void clear(int groupCount) {
+    Arrays.fill(tags, 0, groupCount, EMPTY);
+    wide.clear();
+  }
+
+  @Override
+  public void add(Selection rows, Vector argument) {
+    DecimalVector values = (DecimalVector) argument;
+    for (int i = 0; i < rows.count; i++) {
+      int row = rows.rows[i];
+      if (values.scales[row] == DecimalVector.WIDE) {
+        offerWide(rows.groups[row], values.get(row));
+      } else {
+        offer(rows.groups[row], values.unscaled[row], values.scales[row] + FIRST_SCALE);
+      }
+    }
+  }
+
+  private void offer(int group, long digits, int tag) {
+    if (tags[group] == tag) {
+      long old = unscaled[group];
+      unscaled[group] = maximum ? Math.max(old, digits) : Math.min(old, digits);
+    } else if (tags[group] == EMPTY
+        || beats(BigDecimal.valueOf(digits, tag - FIRST_SCALE), valueOf(group))) {
+      unscaled[group] = digits;
+      tags[group] = (byte) tag;
+    }
+  }
+
+  private void offerWide(int group, BigDecimal value) {
+    if (tags[group] == EMPTY || beats(value, valueOf(group))) {
+      wide.put(group, value);
+      tags[group] = WIDE;
+    }
+  }
+
+  private boolean beats(BigDecimal value, BigDecimal old) {
+    int order = value.compareTo(old);
+    return order == 0 ? value.scale() < old.scale() : (order > 0) == maximum;
+  }
+
+  private BigDecimal valueOf(int group) {
+    return tags[group] == WIDE
+        ? requireNonNull(wide.get(group))
+        : BigDecimal.valueOf(unscaled[group], tags[group] - FIRST_SCALE);
+  }
+
+  @Override
+  public void merge(StateReader in) {
+    for (int i = 0; i < in.count; i++) {
+      int tag = (int) in.unsigned(i);
+      if (tag >= FIRST_SCALE) {
+        offer(in.groups[i], in.signed(i), tag);
+      } else if (tag == WIDE) {
+        offerWide(in.groups[i], in.decimal(i));
+      }
+    }
+  }
+
+  @Override
+  public void measure(StateWriter out) {
+    out.needNumbers(2);
+    wide.forEach(out::needDecimal);
+  }
+
+  @Override
+  public void write(StateWriter out) {
+    for (int group = 0; group < out.groupCount; group++) {
+      out.unsigned(group, tags[group]);
+      if (tags[group] >= FIRST_SCALE) {
+        out.signed(group, unscaled[group]);
+      } else if (tags[group] == WIDE) {
+        out.decimal(group, valueOf(group));
+      }
+    }
+  }
+
+  @Override
+  public void results(int groupCount, Vector out, FailureSink failures) {
+    out.reset(groupCount);
+    DecimalVector values = (DecimalVector) out;
+    for (int group = 0; group < groupCount; group++) {
+      if (tags[group] >= FIRST_SCALE) {
+        values.set(group, unscaled[group], tags[group] - FIRST_SCALE);
+      } else if (tags[group] == WIDE) {
+        values.set(group, valueOf(group));
+      } else {
+        values.set(group, 0, 0);
+        values.setNull(group);
+      }
+    }
+  }
+}

@@ -1,0 +1,230 @@
+package io.tidemark.dataflow.accumulator;
+
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.types.DecimalVector;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.Vector;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/**
+ * Sums integers or numerics. A group is a long and a scale for as long as that is exact, and then a
+ * {@link WideSum}, so only a final result can overflow.
+ *
+ * <p>A state is {@link #EMPTY}, or {@link #WIDE} and a wide sum, or the zigzagged sum plus {@link
+ * #FIRST_SUM}, then the scale unless the terms are integers, then their number if they can be
+ * retracted.
+ */
+final class ExactSum extends Accumulator {
+  private static final int EMPTY = 0;
+  private static final int WIDE = 1;
+  private static final int FIRST_SUM = 2;
+
+  /** Narrow sums stay below 2^61 in size, so adding two cannot wrap and their codes fit. */
+  private static final long NARROW_LIMIT = 1L << 61;
+
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> power * 10)
+          .limit(DecimalVector.MAX_COMPACT_SCALE + 1)
+          .toArray();
+
+  private final boolean scaled;
+  private final boolean retractable;
+  private final Map<Integer, WideSum> wideSums = new HashMap<>();
+  private long[] sums = {};
+  private long[] terms = {};
+  private byte[] scales = {};
+
+  /** Empty groups start with the scale last seen, so their first term takes the common path. */
+  private byte usualScale;
+
+  ExactSum(boolean scaled, boolean retractable) {
+    this.scaled = scaled;
+    this.retractable = retractable;
+  }
+
+  @Override
+  public void reserve(int groupCount) {
+    sums = Scratch.atLeast(sums, groupCount);
+    terms = Scratch.atLeast(terms, groupCount);
+    scales = Scratch.atLeast(scales, groupCount);
+  }
+
+  @Override
+  public void clear(int groupCount) {
+    Arrays.fill(sums, 0, groupCount, 0);
+    Arrays.fill(terms, 0, groupCount, 0);
+    Arrays.fill(scales, 0, groupCount, usualScale);
+    wideSums.clear();
+  }
+
+  @Override
+  public void add(Selection rows, Vector argument) {
+    if (argument instanceof DecimalVector decimals) {
+      addDecimals(rows, decimals);
+    } else {
+      addIntegers(rows, ((LongVector) argument).values);
+    }
+  }
+
+  private void addIntegers(Selection rows, long[] values) {
+    for (int i = 0; i < rows.count; i++) {
+      int row = rows.rows[i];
+      addTerm(rows.groups[row], values[row], 0, rows.weights[row]);
+    }
+  }
+
+  private void addDecimals(Selection rows, DecimalVector values) {
+    for (int i = 0; i < rows.count; i++) {
+      int row = rows.rows[i];
+      if (values.scales[row] == DecimalVector.WIDE) {
+        addWideTerm(rows.groups[row], values.get(row), rows.weights[row]);
+      } else {
+        addTerm(rows.groups[row], values.unscaled[row], values.scales[row], rows.weights[row]);
+      }
+    }
+  }
+
+  private void addTerm(int group, long unscaled, int scale, long weight) {
+    if (isNarrowProduct(unscaled, weight)) {
+      addSum(group, unscaled * weight, scale, weight);
+    } else {
+      addWideTerm(group, BigDecimal.valueOf(unscaled, scale), weight);
+    }
+  }
+
+  private void addWideTerm(int group, BigDecimal value, long weight) {
+    widen(group).add(value.multiply(BigDecimal.valueOf(weight)), weight);
+  }
+
+  private void addSum(int group, long sum, int scale, long termCount) {
+    long total = sums[group] + sum;
+    if (scales[group] == scale && isNarrow(total)) {
+      sums[group] = total;
+      terms[group] += termCount;
+    } else {
+      addUnusualSum(group, sum, scale, termCount);
+    }
+  }
+
+  private void addUnusualSum(int group, long sum, int scale, long termCount) {
+    int oldScale = scales[group];
+    if (oldScale != DecimalVector.WIDE && (isEmpty(group) || !retractable)) {
+      int common = isEmpty(group) ? scale : Math.max(scale, oldScale);
+      long oldFactor = isEmpty(group) ? 0 : POWERS_OF_TEN[common - oldScale];
+      long newFactor = POWERS_OF_TEN[common - scale];
+      long total = sums[group] * oldFactor + sum * newFactor;
+      if (isNarrowProduct(sums[group], oldFactor)
+          && isNarrowProduct(sum, newFactor)
+          && isNarrow(total)) {
+        sums[group] = total;
+        terms[group] += termCount;
+        scales[group] = (byte) common;
+        usualScale = (byte) common;
+        return;
+      }
+    }
+    widen(group).add(BigDecimal.valueOf(sum, scale), termCount);
+  }
+
+  private WideSum widen(int group) {
+    WideSum wide = wideSums.computeIfAbsent(group, _ -> new WideSum());
+    if (scales[group] != DecimalVector.WIDE && !isEmpty(group)) {
+      wide.add(BigDecimal.valueOf(sums[group], scales[group]), terms[group]);
+    }
+    scales[group] = DecimalVector.WIDE;
+    return wide;
+  }
+
+  private boolean isEmpty(int group) {
+    return (terms[group] | sums[group]) == 0;
+  }
+
+  private static boolean isNarrow(long value) {
+    return (value + NARROW_LIMIT) >>> 62 == 0;
+  }
+
+  private static boolean isNarrowProduct(long left, long right) {
+    long product = left * right;
+    return Math.multiplyHigh(left, right) == product >> 63 && isNarrow(product);
+  }
+
+  @Override
+  public void merge(StateReader in) {
+    for (int i = 0; i < in.count; i++) {
+      long code = in.unsigned(i);
+      if (code >= FIRST_SUM) {
+        int scale = scaled ? (int) in.unsigned(i) : 0;
+        long termCount = retractable ? in.signed(i) : 1;
+        addSum(in.groups[i], Varint.unzigzag(code - FIRST_SUM), scale, termCount);
+      } else if (code == WIDE) {
+        widen(in.groups[i]).merge(in, i);
+      }
+    }
+  }
+
+  @Override
+  public void measure(StateWriter out) {
+    out.needNumbers(1 + (scaled ? 1 : 0) + (retractable ? 1 : 0));
+    wideSums.forEach((group, wide) -> wide.measure(out, group));
+  }
+
+  @Override
+  public void write(StateWriter out) {
+    for (int group = 0; group < out.groupCount; group++) {
+      if (scales[group] == DecimalVector.WIDE) {
+        out.unsigned(group, WIDE);
+        widen(group).write(out, group);
+      } else if (isEmpty(group)) {
+        out.unsigned(group, EMPTY);
+      } else {
+        out.unsigned(group, Varint.zigzag(sums[group]) + FIRST_SUM);
+        if (scaled) {
+          out.unsigned(group, scales[group]);
+        }
+        if (retractable) {
+          out.signed(group, terms[group]);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void results(int groupCount, Vector out, FailureSink failures) {
+    out.reset(groupCount);
+    if (out instanceof DecimalVector decimals) {
+      System.arraycopy(sums, 0, decimals.unscaled, 0, groupCount);
+      System.arraycopy(scales, 0, decimals.scales, 0, groupCount);
+    } else {
+      System.arraycopy(sums, 0, ((LongVector) out).values, 0, groupCount);
+    }
+    for (int group = 0; group < groupCount; group++) {
+      if (scales[group] == DecimalVector.WIDE) {
+        wideResult(group, out, failures);
+      } else if (terms[group] == 0) {
+        out.setNull(group);
+      }
+    }
+  }
+
+  private void wideResult(int group, Vector out, FailureSink failures) {
+    BigDecimal value = widen(group).value();
+    if (out instanceof DecimalVector decimals) {
+      decimals.set(group, value == null ? BigDecimal.ZERO : value);
+    } else if (value != null && value.toBigInteger().bitLength() < Long.SIZE) {
+      ((LongVector) out).values[group] = value.longValue();
+    } else if (value != null) {
+      failures.fail(
+          group, new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "bigint out of range"));
+    }
+    if (value == null) {
+      out.setNull(group);
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.tidemark.dataflow.accumulator;
+
+import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.bytes.Slices;
+import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.dataflow.bytes.Words;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Vector;
+import java.util.Arrays;
+
+/**
+ * An aggregate that must remember its values. A small set lies in its group's row. A large one lies
+ * in a side table, under the group's key and the value, and the row holds only a summary.
+ *
+ * <p>A state is twice the number of values in the row, plus one if the number of values in the side
+ * table follows. Then come the row's values, with their counts if they can be retracted.
+ */
+abstract class SetAccumulator extends Accumulator {
+  /** The whole row is stored again at each change, which above this costs more than a probe. */
+  private static final int MAX_INLINE_BYTES = 160;
+
+  private static final int TYPICAL_ENTRY_OVERHEAD = 2;
+
+  final ValueCounts values = new ValueCounts();
+
+  /** How many distinct values of each group are in the side table. */
+  long[] spilled = {};
+
+  private final boolean retractable;
+  private final BytesVector sideKeys = new BytesVector();
+  private final BytesVector sideValues = new BytesVector();
+  private int[] sideGroups = {};
+  private int[] sideEntries = {};
+  private long[] sideCounts = {};
+
+  SetAccumulator(boolean retractable) {
+    this.retractable = retractable;
+  }
+
+  /** Returns the bytes that stand for the selected rows' values, in the selection's order. */
+  abstract BytesVector encode(Selection rows, Vector argument);
+
+  /** Updates the summary for an entry that entered (+1) or left (-1) the side table. */
+  abstract void spilledChanged(int group, int entry, int change);
+
+  @Override
+  public void reserve(int groupCount) {
+    values.reserve(groupCount);
+    spilled = Scratch.atLeast(spilled, groupCount);
+  }
+
+  @Override
+  public void clear(int groupCount) {
+    values.clear(groupCount);
+    Arrays.fill(spilled, 0, groupCount, 0);
+  }
+
+  @Override
+  public void add(Selection rows, Vector argument) {
+    BytesVector encoded = encode(rows, argument);
+    for (int i = 0; i < rows.count; i++) {
+      int row = rows.rows[i];
+      values.add(
+          rows.groups[row], encoded.data, encoded.starts[i], encoded.lengths[i], rows.weights[row]);
+    }
+  }
+
+  @Override
+  public void merge(StateReader in) {
+    for (int i = 0; i < in.count; i++) {
+      int group = in.groups[i];
+      long header = in.unsigned(i);
+      if ((header & 1) != 0) {
+        spilled[group] = in.unsigned(i);
+      }
+      for (long left = header >>> 1; left > 0; left--) {
+        int length = (int) in.unsigned(i);
+        int start = in.skip(i, length);
+        values.add(group, in.data, start, length, retractable ? in.signed(i) : 1);
+      }
+    }
+  }
+
+  @Override
+  public void measure(StateWriter out) {
+    out.needNumbers(1);
+    for (int group = 0; group < out.groupCount; group++) {
+      out.needBytes(group, values.bytes(group, 2 * Varint.MAX_BYTES));
+    }
+  }
+
+  @Override
+  public void write(StateWriter out) {
+    for (int group = 0; group < out.groupCount; group++) {
+      out.unsigned(group, 2L * values.size(group) + Long.signum(spilled[group]));
+      if (spilled[group] > 0) {
+        out.unsigned(group, spilled[group]);
+      }
+      for (int e = values.first(group); e != ValueCounts.NO_ENTRY; e = values.next(e)) {
+        out.unsigned(group, values.length(e));
+        out.raw(group, values.data(), values.start(e), values.length(e));
+        if (retractable) {
+          out.signed(group, values.count(e));
+        }
+      }
+    }
+  }
+
+  @Override
+  public void spill(BytesVector groupKeys, ShardWriter state, TableId table) {
+    sideKeys.clear();
+    for (int group = 0; group < groupKeys.size; group++) {
+      if (spilled[group] > 0 || values.bytes(group, TYPICAL_ENTRY_OVERHEAD) > MAX_INLINE_BYTES) {
+        takeEntries(groupKeys, group);
+      }
+    }
+    if (sideKeys.size > 0) {
+      updateSideTable(state, table);
+    }
+  }
+
+  private void takeEntries(BytesVector groupKeys, int group) {
+    for (int e = values.first(group); e != ValueCounts.NO_ENTRY; e = values.next(e)) {
+      int row = sideKeys.size;
+      sideGroups = Scratch.atLeast(sideGroups, row + 1);
+      sideEntries = Scratch.atLeast(sideEntries, row + 1);
+      sideGroups[row] = group;
+      sideEntries[row] = e;
+      Words.appendJoined(
+          sideKeys, groupKeys, group, values.data(), values.start(e), values.length(e));
+    }
+    values.drop(group);
+  }
+
+  private void updateSideTable(ShardWriter state, TableId table) {
+    sideValues.clear();
+    state.get(table, sideKeys, sideValues);
+    sideCounts = Scratch.atLeast(sideCounts, sideKeys.size);
+    int changed = 0;
+    for (int row = 0; row < sideKeys.size; row++) {
+      long before = Counts.read(sideValues, row);
+      long after = retractable ? Counts.sum(before, values.count(sideEntries[row]), table) : 1;
+      int change = Long.signum(after) - Long.signum(before);
+      if (change != 0) {
+        spilled[sideGroups[row]] += change;
+        spilledChanged(sideGroups[row], sideEntries[row], change);
+      }
+      Slices.move(sideKeys, row, changed);
+      sideCounts[changed] = after;
+      changed += after == before ? 0 : 1;
+    }
+    Slices.truncate(sideKeys, changed);
+    sideValues.clear();
+    for (int row = 0; row < changed; row++) {
+      Counts.append(sideValues, sideCounts[row]);
+    }
+    state.put(table, sideKeys, sideValues);
+  }
+}

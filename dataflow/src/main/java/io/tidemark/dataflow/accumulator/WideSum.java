@@ -1,0 +1,56 @@
+package io.tidemark.dataflow.accumulator;
+
+import io.tidemark.dataflow.bytes.Varint;
+import java.math.BigDecimal;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An exact sum of any size. PostgreSQL gives a sum the largest scale among its terms, so the terms
+ * of each scale are counted, and the scale falls again when they are retracted.
+ */
+final class WideSum {
+  private BigDecimal total = BigDecimal.ZERO;
+  private final NavigableMap<Integer, Long> termsByScale = new TreeMap<>();
+
+  /** Adds the sum of some terms that all have its scale. */
+  void add(BigDecimal sum, long terms) {
+    total = total.add(sum);
+    count(sum.scale(), terms);
+  }
+
+  private void count(int scale, long terms) {
+    if (termsByScale.merge(scale, terms, Long::sum) == 0) {
+      termsByScale.remove(scale);
+    }
+  }
+
+  /** Returns the sum, or null if there are no terms. */
+  @Nullable BigDecimal value() {
+    return termsByScale.isEmpty()
+        ? null
+        : total.setScale(termsByScale.lastKey(), java.math.RoundingMode.UNNECESSARY);
+  }
+
+  void measure(StateWriter out, int group) {
+    out.needDecimal(group, total);
+    out.needBytes(group, 2 * Varint.MAX_BYTES * termsByScale.size());
+  }
+
+  void write(StateWriter out, int group) {
+    out.decimal(group, total);
+    out.unsigned(group, termsByScale.size());
+    termsByScale.forEach((scale, terms) -> {
+      out.unsigned(group, scale);
+      out.signed(group, terms);
+    });
+  }
+
+  void merge(StateReader in, int cursor) {
+    total = total.add(in.decimal(cursor));
+    for (long left = in.unsigned(cursor); left > 0; left--) {
+      count((int) in.unsigned(cursor), in.signed(cursor));
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.tidemark.dataflow.aggregate;
+
+import io.tidemark.plan.AggregateCall;
+import io.tidemark.plan.Rel;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.codec.KeyCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What an aggregate keeps for each group, which decides its stored format.
+ *
+ * @param states one call for each accumulator: the plan's calls without repeats, and hidden ones
+ * @param outputs for each output column its accumulator, or {@link #FROM_KEY}
+ * @param retractable whether input rows may have negative weights
+ */
+public record AggregateSpec(
+    List<SqlType> inputTypes,
+    List<Integer> keys,
+    List<AggregateCall> states,
+    List<Integer> outputs,
+    boolean retractable) {
+  static final int FROM_KEY = -1;
+
+  /** A retractable aggregate's first state, which tells when a group is gone. */
+  public static final AggregateCall ROW_COUNT =
+      new AggregateCall(
+          AggregateCall.Function.COUNT,
+          AggregateCall.NONE,
+          false,
+          AggregateCall.NONE,
+          SqlType.BIGINT);
+
+  public static AggregateSpec of(Rel.Aggregate aggregate, boolean retractable) {
+    List<SqlType> inputTypes = aggregate.input().types();
+    List<AggregateCall> states = new ArrayList<>(retractable ? List.of(ROW_COUNT) : List.of());
+    List<Integer> outputs = new ArrayList<>();
+    for (int key : aggregate.keys()) {
+      SqlType type = inputTypes.get(key);
+      // A group of 1.0 and 1.00 must show as one of its own rows, which its key's bytes cannot do.
+      AggregateCall member =
+          new AggregateCall(AggregateCall.Function.MIN, key, false, AggregateCall.NONE, type);
+      outputs.add(KeyCodec.isLossless(type) ? FROM_KEY : indexIn(states, member));
+    }
+    aggregate.calls().forEach(call -> outputs.add(indexIn(states, call)));
+    return new AggregateSpec(
+        inputTypes, aggregate.keys(), List.copyOf(states), List.copyOf(outputs), retractable);
+  }
+
+  static <T> int indexIn(List<T> distinct, T wanted) {
+    if (!distinct.contains(wanted)) {
+      distinct.add(wanted);
+    }
+    return distinct.indexOf(wanted);
+  }
+
+  public List<SqlType> keyTypes() {
+    return keys.stream().map(inputTypes::get).toList();
+  }
+
+  public List<SqlType> outputTypes() {
+    return IntStream.range(0, outputs.size())
+        .mapToObj(column ->
+            column < keys.size()
+                ? inputTypes.get(keys.get(column))
+                : states.get(outputs.get(column)).type())
+        .toList();
+  }
+
+  /** Returns how many side tables there may be: one for each state, and one for errors. */
+  public int sideTableCount() {
+    return states.size() + 1;
+  }
+}

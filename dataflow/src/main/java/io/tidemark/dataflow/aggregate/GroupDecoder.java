@@ -1,0 +1,95 @@
+package io.tidemark.dataflow.aggregate;
+
+import io.tidemark.dataflow.accumulator.Accumulator;
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.pipeline.RowFailure;
+import io.tidemark.plan.AggregateCall;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.Vector;
+import io.tidemark.types.codec.KeyCodec;
+import io.tidemark.types.text.TextFormat;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Turns groups' keys and states into an aggregate's output rows. It belongs to one thread. */
+public final class GroupDecoder {
+  private final AggregateSpec spec;
+  private final Groups groups;
+  private final KeyCodec keyCodec;
+  private final BitSet wantedStates = new BitSet();
+  private final boolean wantsKeys;
+  private final Vector[] keyColumns;
+  private final Vector[] stateColumns;
+  private final Vector[] columns;
+  private final NavigableMap<Integer, SqlException> errors = new TreeMap<>();
+  private final Accumulator.FailureSink onFailure = errors::putIfAbsent;
+  private int[] storedRows = {};
+  private int[] stateGroups = {};
+
+  /** Makes a decoder of some output columns. The others come as empty vectors. */
+  public GroupDecoder(AggregateSpec spec, BitSet wanted) {
+    this.spec = spec;
+    groups = new Groups(spec);
+    keyCodec = KeyCodec.of(spec.keyTypes());
+    keyColumns = Batch.vectorsOf(spec.keyTypes());
+    stateColumns = Batch.vectorsOf(spec.states().stream().map(AggregateCall::type).toList());
+    columns = Batch.vectorsOf(spec.outputTypes());
+    wanted.stream().forEach(this::want);
+    wantsKeys = wanted.previousSetBit(keyColumns.length - 1) >= 0;
+  }
+
+  private void want(int column) {
+    int state = spec.outputs().get(column);
+    if (state == AggregateSpec.FROM_KEY) {
+      columns[column] = keyColumns[column];
+    } else {
+      columns[column] = stateColumns[state];
+      wantedStates.set(state);
+    }
+  }
+
+  /** Returns a row for each state that is not NULL, valid until the next call. */
+  public Batch decode(BytesVector keys, BytesVector states) {
+    storedRows = Scratch.atLeast(storedRows, states.size);
+    stateGroups = Scratch.atLeast(stateGroups, states.size);
+    int count = 0;
+    for (int row = 0; row < states.size; row++) {
+      storedRows[count] = row;
+      stateGroups[row] = count;
+      count += states.nulls[row] ? 0 : 1;
+    }
+    errors.clear();
+    groups.clear();
+    groups.growTo(count);
+    groups.merge(states, stateGroups, wantedStates);
+    groups.reportErrors(onFailure);
+    for (int s = wantedStates.nextSetBit(0); s >= 0; s = wantedStates.nextSetBit(s + 1)) {
+      groups.results(s, stateColumns[s], onFailure);
+    }
+    if (wantsKeys) {
+      for (Vector column : keyColumns) {
+        column.clear();
+      }
+      keyCodec.decode(keys, storedRows, count, keyColumns);
+    }
+    return new Batch(columns, count);
+  }
+
+  /** Returns the last batch's rows whose values mean nothing, in order. */
+  public List<RowFailure> failures() {
+    return errors.isEmpty()
+        ? List.of()
+        : errors.entrySet().stream().map(e -> new RowFailure(e.getKey(), e.getValue())).toList();
+  }
+
+  /** Returns the key of one of the last batch's rows, as text. */
+  public String describe(BytesVector keys, int row) {
+    Vector[] key = Batch.vectorsOf(spec.keyTypes());
+    keyCodec.decode(keys, new int[] {storedRows[row]}, 1, key);
+    return TextFormat.formatRow(spec.keyTypes(), key, 0);
+  }
+}

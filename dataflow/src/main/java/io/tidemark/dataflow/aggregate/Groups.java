@@ -1,0 +1,187 @@
+package io.tidemark.dataflow.aggregate;
+
+import io.tidemark.dataflow.accumulator.Accumulator;
+import io.tidemark.dataflow.accumulator.Accumulators;
+import io.tidemark.dataflow.accumulator.Count;
+import io.tidemark.dataflow.accumulator.Selection;
+import io.tidemark.dataflow.accumulator.StateReader;
+import io.tidemark.dataflow.accumulator.StateWriter;
+import io.tidemark.plan.AggregateCall;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The accumulators of one aggregate, for groups that are numbered from 0. A group's state is theirs
+ * one after another, and then, if any group has them, the errors of rows that could not be added.
+ */
+final class Groups {
+  /** Stands in for the argument of {@code count(*)}. */
+  private static final Vector NO_ARGUMENT = new LongVector();
+
+  private final AggregateSpec spec;
+  private final Accumulator[] accumulators;
+
+  /**
+   * The smallest of a group's errors as text. A minimum that can be retracted is just what they
+   * need: it is there exactly while one of its rows is.
+   */
+  private final Accumulator errors;
+
+  private final BytesVector errorTexts = new BytesVector();
+  private final Selection selection = new Selection();
+  private final StateReader reader = new StateReader();
+  private final StateWriter writer = new StateWriter();
+  private boolean hasErrors;
+  private int size;
+
+  Groups(AggregateSpec spec) {
+    this.spec = spec;
+    accumulators =
+        spec.states().stream()
+            .map(call -> Accumulators.of(call, spec.inputTypes(), spec.retractable()))
+            .toArray(Accumulator[]::new);
+    errors = Accumulators.extreme(SqlType.TEXT, false, spec.retractable());
+  }
+
+  void growTo(int groupCount) {
+    size = groupCount;
+    for (Accumulator accumulator : accumulators) {
+      accumulator.reserve(size);
+    }
+    errors.reserve(size);
+  }
+
+  void clear() {
+    for (Accumulator accumulator : accumulators) {
+      accumulator.clear(size);
+    }
+    if (hasErrors) {
+      errors.clear(size);
+    }
+    hasErrors = false;
+    size = 0;
+  }
+
+  void add(Batch rows, int[] rowGroups, Feed feed) {
+    selection.reset(rows.size(), rowGroups, rows.weights());
+    for (Feed.Binding binding : feed.bindings()) {
+      selection.selectAll();
+      if (binding.filter() != AggregateCall.NONE) {
+        selection.keepTrue((LongVector) rows.column(binding.filter()));
+      }
+      Vector argument =
+          binding.argument() == AggregateCall.NONE ? NO_ARGUMENT : rows.column(binding.argument());
+      selection.keepPresent(argument);
+      accumulators[binding.state()].add(selection, argument);
+    }
+  }
+
+  /** Adds rows whose arguments could not be computed, with one error for each. */
+  void addFailed(Batch rows, int[] rowGroups, List<SqlException> rowErrors) {
+    errorTexts.clear();
+    rowErrors.forEach(error -> errorTexts.add(error.state().name() + " " + error.getMessage()));
+    selection.reset(rows.size(), rowGroups, rows.weights());
+    errors.add(selection, errorTexts);
+    hasErrors = true;
+    if (spec.retractable()) {
+      accumulators[0].add(selection, NO_ARGUMENT);
+    }
+  }
+
+  /** Adds each state that is not NULL to its group. */
+  void merge(BytesVector states, int[] stateGroups) {
+    reader.open(states, stateGroups);
+    for (Accumulator accumulator : accumulators) {
+      accumulator.merge(reader);
+    }
+    mergeErrors();
+  }
+
+  /** Like {@link #merge}, but passes over the accumulators that are not wanted. */
+  void merge(BytesVector states, int[] stateGroups, BitSet wanted) {
+    reader.open(states, stateGroups);
+    for (int state = 0; state < accumulators.length; state++) {
+      if (wanted.get(state)) {
+        accumulators[state].merge(reader);
+      } else {
+        accumulators[state].skip(reader);
+      }
+    }
+    mergeErrors();
+  }
+
+  private void mergeErrors() {
+    if (reader.dropFinished()) {
+      errors.merge(reader);
+      hasErrors = true;
+    }
+  }
+
+  /** Moves large sets to their side tables, which are numbered from the given one on. */
+  void spill(BytesVector keys, ShardWriter state, RelationId relation, int firstPart) {
+    for (int i = 0; i < accumulators.length + (hasErrors ? 1 : 0); i++) {
+      Accumulator accumulator = i < accumulators.length ? accumulators[i] : errors;
+      accumulator.spill(
+          keys, state, new TableId(relation, firstPart + i, accumulator.spillsInOrder()));
+    }
+  }
+
+  /** Replaces the vector's contents with each group's state. */
+  void write(BytesVector states) {
+    writer.begin(size);
+    for (Accumulator accumulator : accumulators) {
+      accumulator.measure(writer);
+    }
+    if (hasErrors) {
+      errors.measure(writer);
+    }
+    writer.allocate(states);
+    for (Accumulator accumulator : accumulators) {
+      accumulator.write(writer);
+    }
+    if (hasErrors) {
+      errors.write(writer);
+    }
+    writer.finish(states);
+  }
+
+  /** Turns into NULLs the states of groups whose rows have all been retracted. */
+  void eraseEmpty(BytesVector states) {
+    if (spec.retractable() && !spec.keys().isEmpty()) {
+      Count rowCounts = (Count) accumulators[0];
+      for (int group = 0; group < size; group++) {
+        if (rowCounts.get(group) == 0) {
+          states.setNull(group);
+        }
+      }
+    }
+  }
+
+  void results(int state, Vector out, Accumulator.FailureSink failures) {
+    accumulators[state].results(size, out, failures);
+  }
+
+  /** Reports the groups that hold rows with errors. */
+  void reportErrors(Accumulator.FailureSink failures) {
+    if (!hasErrors) {
+      return;
+    }
+    errors.results(size, errorTexts, failures);
+    for (int group = 0; group < size; group++) {
+      if (!errorTexts.isNull(group)) {
+        String[] parts = errorTexts.text(group).split(" ", 2);
+        failures.fail(group, new SqlException(SqlState.valueOf(parts[0]), parts[1]));
+      }
+    }
+  }
+}

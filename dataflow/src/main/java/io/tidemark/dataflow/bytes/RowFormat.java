@@ -1,0 +1,110 @@
+package io.tidemark.dataflow.bytes;
+
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.codec.KeyCodec;
+import io.tidemark.types.codec.RowCodec;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows as two strings: some key columns, which sort and are equal as in SQL, and the rest. The rest
+ * repeats the key columns whose exact form a key loses, such as the scale of 1.00. It belongs to
+ * one thread.
+ */
+public final class RowFormat {
+  private final KeyCodec keyCodec;
+  private final RowCodec restCodec;
+  private final boolean hasRest;
+  private final Vector[] columns;
+  private final Vector[] keyColumns;
+  private final Vector[] restColumns;
+  private final BytesVector keys = new BytesVector();
+  private final BytesVector rests = new BytesVector();
+  private final BytesVector joined = new BytesVector();
+  private int[] cursors = {};
+
+  public RowFormat(List<SqlType> types, List<Integer> key) {
+    List<Integer> rest =
+        IntStream.range(0, types.size())
+            .filter(column -> !key.contains(column) || !KeyCodec.isLossless(types.get(column)))
+            .boxed()
+            .toList();
+    keyCodec = KeyCodec.of(types, key);
+    restCodec = RowCodec.of(types, rest);
+    hasRest = !rest.isEmpty();
+    keyColumns = Batch.vectorsOf(keyCodec.types());
+    restColumns = Batch.vectorsOf(restCodec.types());
+    columns = new Vector[types.size()];
+    Arrays.setAll(
+        columns,
+        column ->
+            rest.contains(column)
+                ? restColumns[rest.indexOf(column)]
+                : keyColumns[key.indexOf(column)]);
+  }
+
+  /** Returns the keys of {@code rows[0..count)}, or with null of the first rows. */
+  public BytesVector encodeKeys(Vector[] from, int @Nullable [] rows, int count) {
+    keys.clear();
+    keyCodec.encode(from, rows, count, keys);
+    return keys;
+  }
+
+  public BytesVector encodeRests(Vector[] from, int @Nullable [] rows, int count) {
+    rests.clear();
+    restCodec.encode(from, rows, count, rests);
+    return rests;
+  }
+
+  /** Returns each row's key followed by its rest. */
+  public BytesVector encodeWhole(Vector[] from, int @Nullable [] rows, int count) {
+    if (!hasRest) {
+      return encodeKeys(from, rows, count);
+    }
+    encodeRests(from, rows, count);
+    if (keyColumns.length == 0) {
+      return rests;
+    }
+    encodeKeys(from, rows, count);
+    joined.clear();
+    for (int row = 0; row < count; row++) {
+      Words.appendJoined(joined, keys, row, rests.data, rests.starts[row], rests.lengths[row]);
+    }
+    return joined;
+  }
+
+  /** Decodes some rows from their two strings. The columns are valid until the next decoding. */
+  public Vector[] decode(BytesVector fromKeys, BytesVector fromRests, int[] rows, int count) {
+    clearColumns();
+    keyCodec.decode(fromKeys, rows, count, keyColumns);
+    restCodec.decode(fromRests, rows, count, restColumns);
+    return columns;
+  }
+
+  /** Decodes what {@link #encodeWhole} made. A NULL string gives a row of NULLs. */
+  public Vector[] decodeWhole(BytesVector from, int @Nullable [] rows, int count) {
+    clearColumns();
+    cursors = Scratch.atLeast(cursors, count);
+    for (int i = 0; i < count; i++) {
+      int row = rows == null ? i : rows[i];
+      cursors[i] = from.nulls[row] ? -1 : from.starts[row];
+    }
+    keyCodec.decodeAt(from.data, cursors, count, keyColumns);
+    restCodec.decodeAt(from.data, cursors, count, restColumns);
+    return columns;
+  }
+
+  private void clearColumns() {
+    for (Vector column : keyColumns) {
+      column.clear();
+    }
+    for (Vector column : restColumns) {
+      column.clear();
+    }
+  }
+}

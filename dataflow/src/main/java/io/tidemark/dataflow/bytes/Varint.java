@@ -1,0 +1,50 @@
+package io.tidemark.dataflow.bytes;
+
+/**
+ * Unsigned numbers in one to nine bytes. The first byte's trailing zeros give the length, so that
+ * reading and writing take one word each and no branch that depends on the size.
+ */
+public final class Varint {
+  /** The longest encoding, and the room that any write needs. */
+  public static final int MAX_BYTES = 9;
+
+  private static final int BITS_PER_BYTE = 7;
+
+  private Varint() {}
+
+  /** Writes a number and returns the position after it. Later bytes may be overwritten. */
+  public static int write(byte[] data, int at, long value) {
+    if (value >>> (BITS_PER_BYTE * Long.BYTES) != 0) {
+      data[at] = 0;
+      Words.store(data, at + 1, value);
+      return at + MAX_BYTES;
+    }
+    int highestBit = Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1);
+    int extraBytes = (highestBit * 37) >>> 8; // Divides by 7.
+    Words.store(data, at, (value << 1 | 1) << extraBytes);
+    return at + extraBytes + 1;
+  }
+
+  /** Returns the length of the number that starts here. */
+  public static int length(byte[] data, int at) {
+    return Integer.numberOfTrailingZeros(data[at] | 0x100) + 1;
+  }
+
+  public static long read(byte[] data, int at, int length) {
+    if (length == MAX_BYTES) {
+      return Words.load(data, at + 1);
+    }
+    return Words.load(data, at)
+        << (Long.SIZE - Byte.SIZE * length)
+        >>> (Long.SIZE - BITS_PER_BYTE * length);
+  }
+
+  /** Maps numbers near zero, of either sign, to small unsigned ones. */
+  public static long zigzag(long value) {
+    return (value << 1) ^ (value >> (Long.SIZE - 1));
+  }
+
+  public static long unzigzag(long code) {
+    return (code >>> 1) ^ -(code & 1);
+  }
+}

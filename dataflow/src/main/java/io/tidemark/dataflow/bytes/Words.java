@@ -1,0 +1,72 @@
+package io.tidemark.dataflow.bytes;
+
+import io.tidemark.types.BytesVector;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * Works on byte strings eight bytes at a time. Keys and states are mostly shorter than 32 bytes,
+ * for which the JDK's array routines spend more on their set-up than on the bytes.
+ */
+public final class Words {
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** How many bytes past its end {@link #copy} may overwrite. */
+  public static final int SLACK = 2 * Long.BYTES;
+
+  private Words() {}
+
+  /** Reads a little-endian word, with zeros for any bytes past the end of the array. */
+  public static long load(byte[] data, int at) {
+    return at <= data.length - Long.BYTES ? (long) LONGS.get(data, at) : loadTail(data, at);
+  }
+
+  private static long loadTail(byte[] data, int at) {
+    long word = 0;
+    for (int i = data.length - 1; i >= at; i--) {
+      word = word << Byte.SIZE | (data[i] & 0xff);
+    }
+    return word;
+  }
+
+  public static void store(byte[] data, int at, long word) {
+    LONGS.set(data, at, word);
+  }
+
+  /** Keeps the first 0 to 8 bytes. It shifts twice because Java takes a shift by 64 for none. */
+  private static long lowBytes(long word, int count) {
+    return word & ~(-1L << (4 * count) << (4 * count));
+  }
+
+  public static boolean equal(byte[] left, int leftAt, byte[] right, int rightAt, int length) {
+    int done = 0;
+    for (; length - done > Long.BYTES; done += Long.BYTES) {
+      if (load(left, leftAt + done) != load(right, rightAt + done)) {
+        return false;
+      }
+    }
+    return lowBytes(load(left, leftAt + done) ^ load(right, rightAt + done), length - done) == 0;
+  }
+
+  /** Appends a string made of one row of {@code heads} and then a slice. */
+  public static void appendJoined(
+      BytesVector out, BytesVector heads, int row, byte[] tail, int tailAt, int tailLength) {
+    int headLength = heads.lengths[row];
+    out.reserveBytes(headLength + tailLength + SLACK);
+    copy(heads.data, heads.starts[row], out.data, out.used, headLength);
+    copy(tail, tailAt, out.data, out.used + headLength, tailLength);
+    out.addWritten(headLength + tailLength);
+  }
+
+  /** Copies a slice to a place that is followed by {@link #SLACK} unused bytes. */
+  public static void copy(byte[] from, int fromAt, byte[] to, int toAt, int length) {
+    if (length <= SLACK) {
+      store(to, toAt, load(from, fromAt));
+      store(to, toAt + Long.BYTES, load(from, fromAt + Long.BYTES));
+    } else {
+      System.arraycopy(from, fromAt, to, toAt, length);
+    }
+  }
+}

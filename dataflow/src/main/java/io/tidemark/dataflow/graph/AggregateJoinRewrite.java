@@ -1,0 +1,158 @@
+package io.tidemark.dataflow.graph;
+
+import io.tidemark.dataflow.aggregate.AggregateSpec;
+import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.plan.AggregateCall;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.codec.KeyCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Turns a join of two aggregates on their group keys into one aggregate over the union of their
+ * inputs. Each key then has one row of state and one probe, where the join would have five.
+ *
+ * <p>Each side's rows are NULL in the other side's columns. A side's tag column is true in its own
+ * rows, and their count tells whether the side has the group.
+ */
+final class AggregateJoinRewrite {
+  private final Rel.Join join;
+  private final int keyCount;
+  private final List<SqlType> unionTypes = new ArrayList<>();
+  private final List<AggregateCall> calls = new ArrayList<>();
+
+  /** An aggregate that is seen through projections, with its keys in the order of the join's. */
+  private record Side(Rel.Aggregate aggregate, List<Expr> outputs, List<Integer> keyOrder) {
+    static Optional<Side> of(Rel rel, List<Integer> joinKeys) {
+      Rel input = rel instanceof Rel.Project project ? project.input() : rel;
+      if (!(input instanceof Rel.Aggregate aggregate)) {
+        return Optional.empty();
+      }
+      List<Expr> outputs =
+          rel instanceof Rel.Project project ? project.expressions() : Exprs.columnsOf(rel.types());
+      List<Integer> keyOrder =
+          joinKeys.stream()
+              .map(key -> outputs.get(key) instanceof Expr.ColumnRef column ? column.index() : -1)
+              .toList();
+      List<Integer> allKeys = IntStream.range(0, aggregate.keys().size()).boxed().toList();
+      return !allKeys.isEmpty() && keyOrder.stream().sorted().toList().equals(allKeys)
+          ? Optional.of(new Side(aggregate, outputs, keyOrder))
+          : Optional.empty();
+    }
+
+    List<Expr> inputColumns() {
+      return Exprs.columnsOf(aggregate.input().types());
+    }
+
+    List<Expr> keys() {
+      return keyOrder.stream().map(aggregate.keys()::get).map(inputColumns()::get).toList();
+    }
+
+    List<SqlType> keyTypes() {
+      return keys().stream().map(Expr::type).toList();
+    }
+  }
+
+  /** A side's place in the merged aggregate. */
+  private record Merged(int tag, Expr isPresent, List<Expr> outputs) {
+    Stream<Expr> outputsIfPresent() {
+      return outputs.stream()
+          .map(output ->
+              new Expr.Case(
+                  List.of(isPresent), List.of(output), Exprs.nullOf(output.type()), output.type()));
+    }
+  }
+
+  private AggregateJoinRewrite(Rel.Join join, List<SqlType> keyTypes) {
+    this.join = join;
+    keyCount = keyTypes.size();
+    unionTypes.addAll(keyTypes);
+  }
+
+  /** Returns an equal plan without the join, if this rewrite finds one. */
+  static Optional<Rel> apply(Rel.Join join) {
+    // A full join keeps both sides' NULL keys as separate rows, which one group cannot.
+    if (join.condition() != null || (join.kind() == Rel.JoinKind.FULL && !join.nullsMatch())) {
+      return Optional.empty();
+    }
+    Side left = Side.of(join.left(), join.leftKeys()).orElse(null);
+    Side right = Side.of(join.right(), join.rightKeys()).orElse(null);
+    if (left == null
+        || right == null
+        || !left.keyTypes().equals(right.keyTypes())
+        || !left.keyTypes().stream().allMatch(KeyCodec::isLossless)) {
+      return Optional.empty();
+    }
+    return Optional.of(new AggregateJoinRewrite(join, left.keyTypes()).merge(left, right));
+  }
+
+  private Rel merge(Side leftSide, Side rightSide) {
+    Merged left = add(leftSide);
+    Merged right = add(rightSide);
+    Rel rightRows = branch(rightSide, right.tag());
+    for (int key = 0; key < keyCount && !join.nullsMatch(); key++) {
+      Expr column = new Expr.ColumnRef(key, unionTypes.get(key));
+      rightRows = new Rel.Filter(rightRows, Exprs.predicate("is not null", column));
+    }
+    Rel groups =
+        new Rel.Aggregate(
+            new Rel.Union(List.of(branch(leftSide, left.tag()), rightRows)),
+            IntStream.range(0, keyCount).boxed().toList(),
+            List.copyOf(calls));
+    Rel withLeft = new Rel.Filter(groups, left.isPresent());
+    Rel withBoth = new Rel.Filter(withLeft, right.isPresent());
+    return switch (join.kind()) {
+      case INNER -> project(withBoth, left.outputs().stream(), right.outputs().stream());
+      case LEFT -> project(withLeft, left.outputs().stream(), right.outputsIfPresent());
+      case FULL -> project(groups, left.outputsIfPresent(), right.outputsIfPresent());
+      case SEMI -> new Rel.Project(withBoth, left.outputs());
+      case ANTI ->
+          new Rel.Project(
+              new Rel.Filter(withLeft, Exprs.predicate("not", right.isPresent())), left.outputs());
+    };
+  }
+
+  private static Rel project(Rel input, Stream<Expr> left, Stream<Expr> right) {
+    return new Rel.Project(input, Stream.concat(left, right).toList());
+  }
+
+  /** Gives a side its tag and input columns in the union, and its calls in the aggregate. */
+  private Merged add(Side side) {
+    int tag = unionTypes.size();
+    unionTypes.add(SqlType.BOOLEAN);
+    unionTypes.addAll(side.aggregate().input().types());
+    List<Expr> columns = new ArrayList<>();
+    for (int key = 0; key < keyCount; key++) {
+      int merged = side.keyOrder().indexOf(key);
+      columns.add(new Expr.ColumnRef(merged, unionTypes.get(merged)));
+    }
+    side.aggregate().calls().forEach(call -> columns.add(addCall(call, tag)));
+    Expr rowCount = addCall(AggregateSpec.ROW_COUNT, tag);
+    return new Merged(
+        tag,
+        Exprs.predicate(">", rowCount, new Expr.Literal("0", SqlType.BIGINT)),
+        Exprs.substitute(side.outputs(), columns));
+  }
+
+  private Expr addCall(AggregateCall call, int tag) {
+    int argument =
+        call.argument() == AggregateCall.NONE ? call.argument() : tag + 1 + call.argument();
+    int filter = call.filter() == AggregateCall.NONE ? tag : tag + 1 + call.filter();
+    calls.add(new AggregateCall(call.function(), argument, call.distinct(), filter, call.type()));
+    return new Expr.ColumnRef(keyCount + calls.size() - 1, call.type());
+  }
+
+  private Rel branch(Side side, int tag) {
+    List<Expr> columns = new ArrayList<>(side.keys());
+    unionTypes.subList(keyCount, tag).forEach(type -> columns.add(Exprs.nullOf(type)));
+    columns.add(Exprs.TRUE);
+    columns.addAll(side.inputColumns());
+    unionTypes.stream().skip(columns.size()).forEach(type -> columns.add(Exprs.nullOf(type)));
+    return new Rel.Project(side.aggregate().input(), List.copyOf(columns));
+  }
+}

@@ -1,0 +1,34 @@
+package io.tidemark.dataflow.graph;
+
+import io.tidemark.dataflow.aggregate.AggregateSpec;
+import io.tidemark.plan.Rel;
+import io.tidemark.storage.TableId;
+import java.util.List;
+
+/** An operator with state. Its tables belong to its view and are told apart by their parts. */
+public sealed interface Node {
+  List<Input> inputs();
+
+  /** A node with one input. */
+  sealed interface Unary extends Node {
+    Input input();
+
+    @Override
+    default List<Input> inputs() {
+      return List.of(input());
+    }
+  }
+
+  /** GROUP BY. Its table has each group's key and state. */
+  record Grouping(Input input, AggregateSpec spec, TableId table, int firstSidePart)
+      implements Unary {}
+
+  /** A join. */
+  record Joining(List<Input> inputs, Rel.Join join, int firstPart) implements Node {}
+
+  /** The top rows of each partition. */
+  record Ranking(Input input, Rel.TopN topN, int firstPart) implements Unary {}
+
+  /** Keeps a view's rows, each with its count, where no aggregate's table can serve. */
+  record Storing(Input input, TableId table) implements Unary {}
+}

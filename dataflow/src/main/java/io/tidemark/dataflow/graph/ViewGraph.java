@@ -1,0 +1,22 @@
+package io.tidemark.dataflow.graph;
+
+import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.plan.Relation;
+import java.util.List;
+
+/**
+ * One view as nodes, each after those that it reads. The last node's table is the view's.
+ *
+ * @param output turns the last node's rows into the view's, when they are read
+ * @param placement where the view's rows are
+ * @param retractable whether a row of the view can ever go away
+ */
+public record ViewGraph(
+    Relation.View view,
+    List<Node> nodes,
+    Pipeline output,
+    Placement placement,
+    boolean retractable) {
+  /** The part of the table that holds a relation's own rows. */
+  public static final int STORED_PART = 0;
+}

@@ -1,0 +1,49 @@
+package io.tidemark.dataflow.graph;
+
+import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Compiles the views of one catalog, each once. */
+public final class ViewGraphs {
+  private final Catalog catalog;
+  private final Map<RelationId, ViewGraph> compiled = new HashMap<>();
+
+  public ViewGraphs(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /**
+   * Returns a view's graph, which depends only on its plan and on the relations that it reads.
+   *
+   * @throws SqlException if the plan cannot be kept up to date
+   */
+  public ViewGraph of(Relation.View view) {
+    ViewGraph graph = compiled.get(view.id());
+    if (graph == null) {
+      graph = new ViewCompiler(view, this).compile();
+      compiled.put(view.id(), graph);
+    }
+    return graph;
+  }
+
+  /** Returns the edge that starts at a relation. */
+  Edge scan(RelationId id) {
+    Relation relation = catalog.get(id);
+    Pipeline rows = Pipeline.identity(relation.types());
+    return switch (relation) {
+      case Relation.Source source ->
+          new Edge(
+              new Edge.Events(id), new Placement.Scattered(), !source.primaryKey().isEmpty(), rows);
+      case Relation.Table _ -> new Edge(new Edge.Stored(id), Placement.singleton(), true, rows);
+      case Relation.View view ->
+          new Edge(new Edge.Stored(id), of(view).placement(), of(view).retractable(), rows);
+      case Relation.Virtual _ ->
+          throw SqlException.unsupported("a materialized view over " + relation.name());
+    };
+  }
+}

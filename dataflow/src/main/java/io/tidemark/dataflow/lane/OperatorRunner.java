@@ -1,0 +1,36 @@
+package io.tidemark.dataflow.lane;
+
+import io.tidemark.dataflow.Operator;
+import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.layout.CountedRows;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.types.Batch;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Runs a join or a top-N. */
+final class OperatorRunner implements NodeRunner {
+  private final Operator operator;
+  private final List<CountedRows> codecs;
+
+  OperatorRunner(Node node, Operator operator) {
+    this.operator = operator;
+    codecs =
+        node.inputs().stream()
+            .map(input -> new CountedRows(input.types(), input.placement().shardColumns()))
+            .toList();
+  }
+
+  @Override
+  public void run(int shard, List<Records> inputs, ShardWriter state, Audience audience) {
+    if (inputs.stream().allMatch(records -> records.size() == 0)) {
+      return;
+    }
+    List<Batch> batches =
+        IntStream.range(0, inputs.size())
+            .mapToObj(i -> codecs.get(i).decode(inputs.get(i).keys, inputs.get(i).values))
+            .toList();
+    operator.process(batches, state, audience::publish);
+  }
+}

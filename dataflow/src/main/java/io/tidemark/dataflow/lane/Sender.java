@@ -1,0 +1,51 @@
+package io.tidemark.dataflow.lane;
+
+import io.tidemark.dataflow.layout.RowReader;
+import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.dataflow.pipeline.PipelineRunner;
+import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.util.BitSet;
+
+/** Runs an edge: takes its origin's rows, and sends records to the node at its end. */
+abstract sealed class Sender permits RowSender, GroupSender {
+  final PipelineRunner runner;
+
+  private final RelationId view;
+  private final Pipeline pipeline;
+  private final ErrorLog errors;
+
+  Sender(RelationId view, Pipeline pipeline, ErrorLog errors) {
+    this.view = view;
+    this.pipeline = pipeline;
+    this.errors = errors;
+    runner = new PipelineRunner(pipeline);
+  }
+
+  /** Returns the view that the edge belongs to. */
+  final RelationId view() {
+    return view;
+  }
+
+  abstract void accept(Batch rows);
+
+  /** Takes a row that has an error in place of its values. The view cannot be right without it. */
+  final void acceptFailed(RowReader.FailedRow row, long weight) {
+    errors.add(view, row.error(), row::key, weight);
+  }
+
+  final void fail(Batch rows, int row, SqlException error) {
+    errors.add(view, error, () -> describe(rows, row), rows.weight(row));
+  }
+
+  private String describe(Batch rows, int row) {
+    BitSet read = pipeline.columnsRead();
+    return TextFormat.formatRow(
+        read.stream().mapToObj(pipeline.inputTypes()::get).toList(),
+        read.stream().mapToObj(rows::column).toArray(Vector[]::new),
+        row);
+  }
+}

@@ -1,0 +1,43 @@
+package io.tidemark.dataflow.layout;
+
+import io.tidemark.dataflow.graph.Placement;
+import io.tidemark.plan.Relation;
+import io.tidemark.storage.TableId;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A relation with no known unique key. The stored key is the whole row, starting with the columns
+ * that pick its shard, and the value is how often the row occurs.
+ */
+record CountedLayout(Relation relation, TableId table, Placement placement)
+    implements StoredLayout {
+  @Override
+  public List<Integer> keyColumns() {
+    return placement.shardColumns();
+  }
+
+  @Override
+  public boolean hasWholeKey() {
+    return false;
+  }
+
+  @Override
+  public int shardKeyLength() {
+    return placement instanceof Placement.Scattered ? Integer.MAX_VALUE : keyColumns().size();
+  }
+
+  @Override
+  public RowReader newReader(BitSet wanted) {
+    return new CountedRows(relation.types(), keyColumns())::decode;
+  }
+
+  @Override
+  public RowWriter newWriter() {
+    CountedRows rows = new CountedRows(relation.types(), keyColumns());
+    return (changes, state) -> {
+      rows.sum(rows.encodeRows(changes), rows.encodeWeights(changes));
+      rows.addSumsTo(state, table);
+    };
+  }
+}

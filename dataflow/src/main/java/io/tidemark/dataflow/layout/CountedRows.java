@@ -1,0 +1,104 @@
+package io.tidemark.dataflow.layout;
+
+import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.dataflow.bytes.KeyTable;
+import io.tidemark.dataflow.bytes.RowFormat;
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Weighted rows as keys and values: the whole row, and its weight. Rows travel between operators in
+ * this form, and tables without a key store them in it. It belongs to one thread.
+ */
+public final class CountedRows {
+  private final RowFormat format;
+  private final BytesVector counts = new BytesVector();
+  private final KeyTable distinct = new KeyTable();
+  private final BytesVector summedRows = new BytesVector();
+  private final BytesVector summedCounts = new BytesVector();
+  private final BytesVector stored = new BytesVector();
+  private int[] rows = {};
+  private long[] weights = {};
+
+  /** Makes the form in which some columns lead, encoded as a key. */
+  public CountedRows(List<SqlType> types, List<Integer> leadingColumns) {
+    format = new RowFormat(types, leadingColumns);
+  }
+
+  public BytesVector encodeRows(Batch batch) {
+    return format.encodeWhole(batch.columns(), null, batch.size());
+  }
+
+  public BytesVector encodeWeights(Batch batch) {
+    counts.clear();
+    for (int row = 0; row < batch.size(); row++) {
+      Counts.append(counts, batch.weight(row));
+    }
+    return counts;
+  }
+
+  /** Returns the rows whose count is not NULL, valid until the next call of any method. */
+  public Batch decode(BytesVector keys, BytesVector values) {
+    rows = Scratch.atLeast(rows, keys.size);
+    weights = Scratch.atLeast(weights, keys.size);
+    int count = 0;
+    boolean allOnes = true;
+    for (int row = 0; row < keys.size; row++) {
+      if (!values.isNull(row)) {
+        rows[count] = row;
+        weights[count] = Counts.read(values, row);
+        allOnes &= weights[count++] == 1;
+      }
+    }
+    return new Batch(format.decodeWhole(keys, rows, count), count, allOnes ? null : weights);
+  }
+
+  /** Adds up the counts of equal rows, and keeps the rows whose sum is not zero. */
+  public void sum(BytesVector keys, BytesVector values) {
+    rows = Scratch.atLeast(rows, keys.size);
+    weights = Scratch.atLeast(weights, keys.size);
+    distinct.clear();
+    distinct.intern(keys, rows);
+    Arrays.fill(weights, 0, distinct.size(), 0);
+    for (int row = 0; row < keys.size; row++) {
+      weights[rows[row]] += Counts.read(values, row);
+    }
+    summedRows.clear();
+    summedCounts.clear();
+    for (int row = 0; row < distinct.size(); row++) {
+      if (weights[row] != 0) {
+        summedRows.addFrom(distinct.keys(), row);
+        Counts.append(summedCounts, weights[row]);
+      }
+    }
+  }
+
+  /** Returns the rows of the last {@link #sum}. */
+  public Batch sums() {
+    return decode(summedRows, summedCounts);
+  }
+
+  /** Returns the same changes with each row once. */
+  Batch consolidate(Batch changes) {
+    sum(encodeRows(changes), encodeWeights(changes));
+    return sums();
+  }
+
+  /** Applies the last {@link #sum} to a table. */
+  public void addSumsTo(ShardWriter state, TableId table) {
+    stored.clear();
+    state.get(table, summedRows, stored);
+    counts.clear();
+    for (int row = 0; row < summedRows.size; row++) {
+      Counts.append(
+          counts, Counts.sum(Counts.read(stored, row), Counts.read(summedCounts, row), table));
+    }
+    state.put(table, summedRows, counts);
+  }
+}

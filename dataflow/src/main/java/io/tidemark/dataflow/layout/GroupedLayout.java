@@ -1,0 +1,44 @@
+package io.tidemark.dataflow.layout;
+
+import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.plan.Relation;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.InvariantViolation;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A view whose table is its aggregate's state. What lies above the aggregate runs at each read. */
+record GroupedLayout(Relation.View relation, Node.Grouping grouping, Pipeline output)
+    implements StoredLayout {
+  @Override
+  public TableId table() {
+    return grouping.table();
+  }
+
+  @Override
+  public List<Integer> keyColumns() {
+    return output.copiesOf(IntStream.range(0, grouping.spec().keys().size()).boxed().toList());
+  }
+
+  @Override
+  public boolean hasWholeKey() {
+    return keyColumns().size() == grouping.spec().keys().size();
+  }
+
+  @Override
+  public int shardKeyLength() {
+    return grouping.input().placement().shardColumns().size();
+  }
+
+  @Override
+  public RowReader newReader(BitSet wanted) {
+    return new GroupReader(grouping.spec(), output, wanted);
+  }
+
+  @Override
+  public RowWriter newWriter() {
+    throw new InvariantViolation(relation.name() + " is written only by its aggregate");
+  }
+}

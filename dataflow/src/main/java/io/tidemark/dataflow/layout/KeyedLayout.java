@@ -1,0 +1,61 @@
+package io.tidemark.dataflow.layout;
+
+import io.tidemark.dataflow.bytes.RowFormat;
+import io.tidemark.plan.Relation;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A user's table with a primary key, which is the stored key. The other columns are the value. */
+record KeyedLayout(Relation.Table relation, TableId table) implements StoredLayout {
+  @Override
+  public List<Integer> keyColumns() {
+    return relation.primaryKey();
+  }
+
+  @Override
+  public boolean hasWholeKey() {
+    return true;
+  }
+
+  @Override
+  public int shardKeyLength() {
+    return 0;
+  }
+
+  @Override
+  public RowReader newReader(BitSet wanted) {
+    RowFormat format = newFormat();
+    return (keys, values) -> {
+      int[] rows = IntStream.range(0, values.size).filter(row -> !values.isNull(row)).toArray();
+      return new Batch(format.decode(keys, values, rows, rows.length), rows.length);
+    };
+  }
+
+  @Override
+  public RowWriter newWriter() {
+    RowFormat format = newFormat();
+    CountedRows netChanges = new CountedRows(relation.types(), keyColumns());
+    return (changes, state) -> {
+      // A row may be added and taken away again, so only net changes can be put in order.
+      Batch net = netChanges.consolidate(changes);
+      int[] removed = IntStream.range(0, net.size()).filter(row -> net.weight(row) < 0).toArray();
+      int[] added = IntStream.range(0, net.size()).filter(row -> net.weight(row) > 0).toArray();
+      BytesVector nulls = new BytesVector();
+      Arrays.stream(removed).forEach(_ -> nulls.addNull());
+      state.put(table, format.encodeKeys(net.columns(), removed, removed.length), nulls);
+      state.put(
+          table,
+          format.encodeKeys(net.columns(), added, added.length),
+          format.encodeRests(net.columns(), added, added.length));
+    };
+  }
+
+  private RowFormat newFormat() {
+    return new RowFormat(relation.types(), keyColumns());
+  }
+}

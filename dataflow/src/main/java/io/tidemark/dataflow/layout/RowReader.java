@@ -1,0 +1,26 @@
+package io.tidemark.dataflow.layout;
+
+import io.tidemark.plan.Relation;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlException;
+import java.util.List;
+
+/** Turns what a shard stores into rows, as {@link RowDecoder} does, but lists those that fail. */
+public interface RowReader {
+  Batch read(BytesVector keys, BytesVector values);
+
+  /** Returns the rows that the last call left out because they hold an error. */
+  default List<FailedRow> failures() {
+    return List.of();
+  }
+
+  /** A stored row that has an error in place of its values, with its key as text. */
+  record FailedRow(SqlException error, String key) {
+    SqlException in(Relation view) {
+      return new SqlException(
+          error.state(),
+          "%s in materialized view \"%s\", row %s".formatted(error.getMessage(), view.name(), key));
+    }
+  }
+}

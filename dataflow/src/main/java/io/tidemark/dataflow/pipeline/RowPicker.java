@@ -1,0 +1,35 @@
+package io.tidemark.dataflow.pipeline;
+
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.types.Batch;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.util.BitSet;
+import java.util.List;
+
+/** Copies some rows of a batch into vectors of its own, leaving out the columns nobody needs. */
+final class RowPicker {
+  private final Vector[] columns;
+  private final int[] needed;
+  private long[] weights = {};
+
+  RowPicker(List<SqlType> types, BitSet needed) {
+    columns = Batch.vectorsOf(types);
+    this.needed = needed.stream().toArray();
+  }
+
+  Batch pick(Batch from, int[] rows, int count) {
+    for (int column : needed) {
+      columns[column].clear();
+      columns[column].gather(from.column(column), rows, count);
+    }
+    if (from.weights() == null) {
+      return new Batch(columns, count);
+    }
+    weights = Scratch.atLeast(weights, count);
+    for (int i = 0; i < count; i++) {
+      weights[i] = from.weight(rows[i]);
+    }
+    return new Batch(columns, count, weights);
+  }
+}

@@ -1,0 +1,5 @@
+/** Chains of filters and projections, fused and run over batches. */
+@NullMarked
+package io.tidemark.dataflow.pipeline;
+
+import org.jspecify.annotations.NullMarked;
