@@ -40,10 +40,23 @@ final class Conditionals {
     addTest(registry, "true", a -> !a.isNull(0) && a.integer(0) == 1);
     addTest(registry, "false", a -> !a.isNull(0) && a.integer(0) == 0);
     registry.addGeneric("in", Conditionals::in);
+    registry.add(
+        "at most one row",
+        Overload.byRow(List.of(SqlType.BIGINT), BOOLEAN, a -> atMostOneRow(a.integer(0))));
     addChoice(registry, "coalesce", COMPILED_ELSEWHERE);
     addChoice(registry, "least", extreme(-1));
     addChoice(registry, "greatest", extreme(1));
     registry.addGeneric("nullif", arguments -> arguments.size() == 2 ? nullIf(arguments) : null);
+  }
+
+  /** Guards the value of a scalar subquery, given its number of rows. */
+  private static boolean atMostOneRow(long rows) {
+    if (rows > 1) {
+      throw new SqlException(
+          SqlState.CARDINALITY_VIOLATION,
+          "more than one row returned by a subquery used as an expression");
+    }
+    return true;
   }
 
   private static List<SqlType> booleans(String name, List<SqlType> arguments) {
