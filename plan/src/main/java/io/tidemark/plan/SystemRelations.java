@@ -48,10 +48,23 @@ public final class SystemRelations {
               new Column("name", SqlType.TEXT),
               new Column("roles", SqlType.TEXT),
               new Column("state", SqlType.TEXT),
-              new Column("is_leader", SqlType.BOOLEAN)));
+              new Column("is_leader", SqlType.BOOLEAN),
+              new Column("shards_led", SqlType.INTEGER),
+              new Column("copies_in_sync", SqlType.INTEGER),
+              new Column("detail", SqlType.TEXT)));
+
+  public static final Relation.Virtual SOURCES =
+      new Relation.Virtual(
+          new RelationId(5),
+          "tidemark.sources",
+          List.of(
+              new Column("name", SqlType.TEXT),
+              new Column("state", SqlType.TEXT),
+              new Column("lag_events", SqlType.BIGINT),
+              new Column("error", SqlType.TEXT)));
 
   public static final List<Relation> ALL =
-      List.of(REJECTIONS, REJECTED_EVENTS, SOURCE_OFFSETS, NODES);
+      List.of(REJECTIONS, REJECTED_EVENTS, SOURCE_OFFSETS, NODES, SOURCES);
 
   private SystemRelations() {}
 }

@@ -1,0 +1,300 @@
+package io.tidemark.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.plan.Statement;
+import io.tidemark.protocol.ClusterReport;
+import io.tidemark.protocol.Command;
+import io.tidemark.protocol.Outcome;
+import io.tidemark.protocol.RequestId;
+import io.tidemark.protocol.ShardRequest;
+import io.tidemark.protocol.ShardResponse;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToGateway;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A gateway's connection to the cluster. */
+public final class ClusterClient implements Cluster {
+  private static final Duration TICK = Duration.ofMillis(10);
+  private static final Duration HEARTBEAT = Duration.ofMillis(100);
+  private static final long MAX_WRITE_BYTES_IN_FLIGHT = 256 << 20;
+
+  /** Workers take about this long to enter a new generation. */
+  private static final Duration RECOVERY = Duration.ofMillis(100);
+
+  private static final Outcome.Failed OUTCOME_UNKNOWN =
+      new Outcome.Failed(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "the cluster did not confirm the statement in time; it may or may not take effect");
+  private static final Outcome.Failed NO_LEADER =
+      new Outcome.Failed(SqlState.CANNOT_CONNECT_NOW, "no leading coordinator answers");
+
+  private final Platform platform;
+  private final List<NodeId> coordinators;
+  private final LocalShards localShards;
+  private final Loop loop;
+  private final EpochFeed feed;
+  private final Confirmer confirmer;
+  private final ReadRouter reads;
+  private final Lease lease;
+  private final Visibility visibility;
+  private final Requester commands;
+  private final Requester writes;
+  private final AtomicLong writeBytesInFlight = new AtomicLong();
+  private final Map<Long, Snapshot> pinned = new ConcurrentHashMap<>();
+  private long generation;
+
+  private ClusterClient(Platform platform, List<NodeId> coordinators, LocalShards localShards) {
+    this.platform = platform;
+    this.coordinators = coordinators;
+    this.localShards = localShards;
+    loop = platform.newLoop("client");
+    feed = new EpochFeed(platform.network(), this::snapshotOf);
+    confirmer = new Confirmer(platform, loop, coordinators, feed);
+    reads = new ReadRouter(platform, feed);
+    lease = new Lease(platform, coordinators, feed);
+    visibility = new Visibility(platform.clock(), loop, feed, confirmer);
+    commands = new Requester(platform, Duration.ofMillis(300));
+    writes = new Requester(platform, Duration.ofSeconds(1));
+  }
+
+  /** Connects, and stays connected for as long as the node lives. */
+  public static Cluster start(
+      Platform platform, List<NodeId> coordinators, LocalShards localShards) {
+    ClusterClient client = new ClusterClient(platform, coordinators, localShards);
+    client.feed.onChange(() -> client.loop.execute(client::feedChanged));
+    // Handled on the network's threads, so that a query waits for no further hop.
+    platform.network().listen(Channel.GATEWAY, ToGateway.class, Runnable::run, client::receive);
+    platform
+        .network()
+        .listen(
+            Channel.RESPONSE,
+            ShardResponse.class,
+            Runnable::run,
+            (_, response) -> client.receive(response));
+    client.loop.repeat(TICK, client::tick);
+    client.loop.repeat(HEARTBEAT, client::heartbeat);
+    return client;
+  }
+
+  @Override
+  public Snapshot newest() {
+    Snapshot newest = feed.newest();
+    if (newest == null) {
+      throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the cluster is starting");
+    }
+    return newest;
+  }
+
+  @Override
+  public void confirm(Executor executor, Confirmation callback) {
+    confirmer.confirm(executor, callback);
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> pinned(long epoch) {
+    return confirmed()
+        .thenCompose(latest -> {
+          Snapshot known = pinned.get(epoch);
+          if (known != null && ((EpochSnapshot) latest).pinned().contains(epoch)) {
+            return CompletableFuture.completedFuture(known);
+          }
+          return command(new Command.FindPinned(epoch), ToGateway.Update.class, NO_LEADER)
+              .thenApply(found -> {
+                Snapshot snapshot =
+                    snapshotOf(
+                        new EpochFeed.Heard(
+                            found.epoch(), requireNonNull(found.catalog()), List.of()));
+                pinned.put(epoch, snapshot);
+                return snapshot;
+              });
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> pin(Snapshot snapshot) {
+    Snapshot.Hold hold = snapshot.hold();
+    return command(new Command.Pin(snapshot.epoch()), Long.class, NO_LEADER)
+        .whenComplete((_, _) -> hold.close())
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Boolean> release(long epoch) {
+    return command(new Command.Release(epoch), Long.class, OUTCOME_UNKNOWN)
+        .thenCompose(from ->
+            visibility
+                .await(snapshot -> snapshot.epoch() >= from, OUTCOME_UNKNOWN)
+                .thenApply(_ -> from > 0));
+  }
+
+  @Override
+  public CompletableFuture<Void> execute(Statement.Ddl ddl) {
+    // A gateway that is cut off says so before it sends anything, while the outcome is still known.
+    return confirmed()
+        .thenCompose(_ -> command(new Command.Define(ddl), Long.class, OUTCOME_UNKNOWN))
+        .thenCompose(version ->
+            visibility.await(snapshot -> snapshot.catalog().version() >= version, OUTCOME_UNKNOWN));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> write(byte[] request) {
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    if (writeBytesInFlight.getAndAdd(request.length) > MAX_WRITE_BYTES_IN_FLIGHT) {
+      result.completeExceptionally(
+          new SqlException(
+              SqlState.INSUFFICIENT_RESOURCES, "too many writes are waiting; try again later"));
+    } else {
+      var _ =
+          confirmed()
+              .whenComplete((_, failure) -> {
+                if (failure == null) {
+                  writes.submit(id -> sendWrite(id, request), OUTCOME_UNKNOWN, result);
+                } else {
+                  result.completeExceptionally(failure);
+                }
+              });
+    }
+    return result.whenComplete((_, _) -> writeBytesInFlight.addAndGet(-request.length));
+  }
+
+  @Override
+  public CompletableFuture<Void> waitForOffset(String source, int partition, long offset) {
+    return visibility.await(snapshot -> snapshot.contains(source, partition, offset), null);
+  }
+
+  Clock clock() {
+    return platform.clock();
+  }
+
+  LocalShards localShards() {
+    return localShards;
+  }
+
+  ReadRouter reads() {
+    return reads;
+  }
+
+  Snapshot.Hold hold(long epoch) {
+    return lease.hold(epoch);
+  }
+
+  CompletableFuture<ClusterReport> report() {
+    return command(new Command.Report(), ClusterReport.class, NO_LEADER);
+  }
+
+  private EpochSnapshot snapshotOf(EpochFeed.Heard heard) {
+    return new EpochSnapshot(this, heard, feed.placement().shards().size());
+  }
+
+  /** Completes on the loop. */
+  private CompletableFuture<Snapshot> confirmed() {
+    CompletableFuture<Snapshot> result = new CompletableFuture<>();
+    confirmer.confirm(
+        loop,
+        new Confirmation() {
+          @Override
+          public void confirmed(Snapshot snapshot) {
+            result.complete(snapshot);
+          }
+
+          @Override
+          public void failed(SqlException cause) {
+            result.completeExceptionally(cause);
+          }
+        });
+    return result;
+  }
+
+  private <T> CompletableFuture<T> command(
+      Command command, Class<T> resultType, Outcome.Failed onSilence) {
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    loop.execute(() ->
+        commands.submit(
+            id ->
+                coordinators.forEach(node ->
+                    platform
+                        .network()
+                        .send(node, Channel.COORDINATOR, new ToCoordinator.Submit(id, command))),
+            onSilence,
+            result));
+    return result.thenApply(bytes -> Codec.decode(bytes, resultType));
+  }
+
+  private void sendWrite(RequestId id, byte[] request) {
+    NodeId sequencer = feed.placement().shards().get(Dataflow.SINGLETON_SHARD).leader();
+    platform.network().send(sequencer, Channel.REQUEST, new ShardRequest.Write(id, request));
+  }
+
+  private void receive(NodeId coordinator, ToGateway message) {
+    switch (message) {
+      case ToGateway.Update update -> feed.accept(update);
+      case ToGateway.Confirmed answer -> confirmer.receive(coordinator, answer);
+      case ToGateway.Settled(RequestId id, Outcome outcome) ->
+          loop.execute(() -> {
+            CompletableFuture<byte[]> result = commands.settle(id, outcome);
+            if (result != null) {
+              Outcomes.complete(result, outcome);
+            }
+          });
+    }
+  }
+
+  private void receive(ShardResponse response) {
+    switch (response) {
+      case ShardResponse.Answer answer -> reads.receive(answer);
+      case ShardResponse.Miss miss -> reads.receive(miss);
+      case ShardResponse.Written written -> loop.execute(() -> acknowledge(written));
+    }
+  }
+
+  private void acknowledge(ShardResponse.Written written) {
+    CompletableFuture<byte[]> result = writes.settle(written.id(), written.outcome());
+    if (result != null) {
+      var _ =
+          visibility
+              .await(snapshot -> snapshot.epoch() >= written.epoch(), OUTCOME_UNKNOWN)
+              .whenComplete((_, failure) ->
+                  Outcomes.complete(result, failure == null ? written.outcome() : OUTCOME_UNKNOWN));
+    }
+  }
+
+  private void feedChanged() {
+    visibility.check();
+    if (feed.placement().generation() != generation) {
+      generation = feed.placement().generation();
+      writes.resendWithin(RECOVERY);
+    }
+    EpochSnapshot newest = feed.newest();
+    if (newest != null) {
+      pinned.keySet().retainAll(newest.pinned());
+    }
+  }
+
+  private void tick() {
+    confirmer.tick();
+    reads.tick();
+    commands.tick();
+    writes.tick();
+  }
+
+  private void heartbeat() {
+    lease.renew();
+    visibility.check();
+  }
+}

@@ -1,0 +1,135 @@
+package io.tidemark.client;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SystemRelations;
+import io.tidemark.plan.ViewError;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.Stamp;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A committed epoch, read through a gateway's connection to the cluster. */
+final class EpochSnapshot implements Snapshot {
+  private final ClusterClient client;
+  private final EpochFeed.Heard heard;
+  private final Stamp stamp;
+  private final int shardCount;
+  private final long heardNanos;
+
+  EpochSnapshot(ClusterClient client, EpochFeed.Heard heard, int shardCount) {
+    this.client = client;
+    this.heard = heard;
+    this.stamp = heard.epoch().stamp();
+    this.shardCount = shardCount;
+    this.heardNanos = client.clock().nanos();
+  }
+
+  @Override
+  public long epoch() {
+    return stamp.epoch();
+  }
+
+  @Override
+  public long timeMicros() {
+    return heard.epoch().timeMicros();
+  }
+
+  @Override
+  public Catalog catalog() {
+    return heard.catalog();
+  }
+
+  @Override
+  public List<ViewError> errors() {
+    return heard.epoch().errors();
+  }
+
+  @Override
+  public Duration staleness(RelationId relation) {
+    return switch (catalog().get(relation)) {
+      case Relation.View view ->
+          view.reads().stream()
+              .map(this::staleness)
+              .max(Comparator.naturalOrder())
+              .orElse(Duration.ZERO);
+      case Relation.Source source when source.id().value() >= Catalog.FIRST_USER_ID -> {
+        SourceProgress progress = heard.epoch().sources().get(relation);
+        // Whichever clock is ahead counts, so that skew can refuse a fresh read but not pass a
+        // stale one.
+        long nowMillis =
+            Math.max(
+                client.clock().wallMillis(),
+                timeMicros() / 1000 + (client.clock().nanos() - heardNanos) / 1_000_000);
+        yield Duration.ofMillis(
+            nowMillis - (progress == null ? 0 : Math.max(0, progress.completeMillis())));
+      }
+      default -> Duration.ZERO;
+    };
+  }
+
+  @Override
+  public CompletableFuture<Batch> rows(Relation.Virtual table) {
+    if (table.id().equals(SystemRelations.SOURCE_OFFSETS.id())) {
+      return CompletableFuture.completedFuture(SystemRows.sourceOffsets(heard.epoch(), catalog()));
+    }
+    return client
+        .report()
+        .thenApply(
+            table.id().equals(SystemRelations.NODES.id())
+                ? SystemRows::nodes
+                : SystemRows::sources);
+  }
+
+  @Override
+  public Hold hold() {
+    return client.hold(epoch());
+  }
+
+  @Override
+  public int shardCount() {
+    return shardCount;
+  }
+
+  @Override
+  public @Nullable ShardReader local(int shard) {
+    return client.localShards().snapshot(shard, stamp);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
+    return client.reads().read(stamp, shard, request, bulk);
+  }
+
+  /** Returns the epochs that users had pinned when this one was announced. */
+  List<Long> pinned() {
+    return heard.pinned();
+  }
+
+  /** Returns whether the tables hold an event. */
+  boolean contains(String source, int partition, long offset) {
+    Relation relation =
+        catalog()
+            .find(source)
+            .filter(Relation.Source.class::isInstance)
+            .orElseThrow(() ->
+                new SqlException(
+                    SqlState.UNDEFINED_TABLE, "source \"%s\" does not exist".formatted(source)));
+    if (partition < 0) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "there is no partition " + partition);
+    }
+    SourceProgress progress = heard.epoch().sources().get(relation.id());
+    return progress != null
+        && partition < progress.offsets().length
+        && progress.offsets()[partition] > offset;
+  }
+}

@@ -1,0 +1,68 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** What a gateway needs kept readable, as its heartbeats tell the coordinators. */
+final class Lease {
+  /** Short queries register nothing, and have at least this long to read their epoch. */
+  private static final long SHORT_QUERY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Platform platform;
+  private final List<NodeId> coordinators;
+  private final EpochFeed feed;
+  private final long incarnation;
+  private final Map<Long, Integer> held = new ConcurrentHashMap<>();
+  private final Deque<Sample> recent = new ArrayDeque<>();
+  private long sequence;
+
+  private record Sample(long atNanos, long epoch) {}
+
+  Lease(Platform platform, List<NodeId> coordinators, EpochFeed feed) {
+    this.platform = platform;
+    this.coordinators = coordinators;
+    this.feed = feed;
+    this.incarnation = platform.newRandom().nextLong();
+  }
+
+  /** Safe from any thread. */
+  Snapshot.Hold hold(long epoch) {
+    held.merge(epoch, 1, Integer::sum);
+    AtomicBoolean closed = new AtomicBoolean();
+    return () -> {
+      if (closed.compareAndSet(false, true)) {
+        held.computeIfPresent(epoch, (_, count) -> count == 1 ? null : count - 1);
+      }
+    };
+  }
+
+  void renew() {
+    long now = platform.clock().nanos();
+    ToCoordinator.Knowledge knowledge = feed.knowledge(feed.newest());
+    if (knowledge.epoch() > 0) {
+      recent.add(new Sample(now, knowledge.epoch()));
+    }
+    long floor = recent.isEmpty() ? 0 : recent.getFirst().epoch;
+    while (recent.size() > 1 && now - recent.getFirst().atNanos > SHORT_QUERY_NANOS) {
+      recent.removeFirst();
+    }
+    ToCoordinator status =
+        new ToCoordinator.GatewayStatus(
+            platform.network().self(),
+            incarnation,
+            ++sequence,
+            knowledge,
+            floor,
+            held.keySet().stream().sorted().toList());
+    coordinators.forEach(node -> platform.network().send(node, Channel.COORDINATOR, status));
+  }
+}

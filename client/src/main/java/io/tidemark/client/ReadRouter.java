@@ -1,0 +1,140 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.ShardPlacement;
+import io.tidemark.protocol.ShardRequest;
+import io.tidemark.protocol.ShardResponse;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.Stamp;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Gets a read answered by some copy of its shard. Copies answer at exactly the epoch or not at all,
+ * so when one is slow another can be asked too, and the first answer wins. Safe from any thread.
+ */
+final class ReadRouter {
+  private static final long POINT_PATIENCE_NANOS = Duration.ofMillis(150).toNanos();
+  private static final long BULK_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long POINT_DEADLINE_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long BULK_DEADLINE_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** How long to wait once every copy has said that it cannot answer. */
+  private static final long PAUSE_NANOS = Duration.ofMillis(30).toNanos();
+
+  private final Network network;
+  private final Clock clock;
+  private final EpochFeed feed;
+  private final AtomicLong ids;
+  private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
+
+  private static final class Pending {
+    final ShardRequest.Read read;
+    final long startedNanos;
+    final CompletableFuture<byte[]> result = new CompletableFuture<>();
+    final AtomicInteger attempts = new AtomicInteger();
+    volatile long retryNanos;
+
+    Pending(ShardRequest.Read read, long startedNanos) {
+      this.read = read;
+      this.startedNanos = startedNanos;
+      this.retryNanos = startedNanos + POINT_PATIENCE_NANOS;
+    }
+  }
+
+  ReadRouter(Platform platform, EpochFeed feed) {
+    this.network = platform.network();
+    this.clock = platform.clock();
+    this.feed = feed;
+    this.ids = new AtomicLong(platform.newRandom().nextLong());
+  }
+
+  CompletableFuture<byte[]> read(Stamp stamp, int shard, byte[] request, boolean bulk) {
+    Pending read =
+        new Pending(
+            new ShardRequest.Read(ids.incrementAndGet(), stamp, shard, bulk, request),
+            clock.nanos());
+    pending.put(read.read.id(), read);
+    askNext(read);
+    return read.result;
+  }
+
+  void receive(ShardResponse.Answer answer) {
+    Pending read = pending.remove(answer.id());
+    if (read != null) {
+      Outcomes.complete(read.result, answer.outcome());
+    }
+  }
+
+  void receive(ShardResponse.Miss miss) {
+    Pending read = pending.get(miss.id());
+    if (read == null) {
+      return;
+    }
+    if (miss.collected()) {
+      fail(
+          read,
+          new SqlException(
+              SqlState.SNAPSHOT_TOO_OLD,
+              "epoch %d is no longer kept".formatted(read.read.stamp().epoch())));
+    } else if (read.attempts.get() % copies(read).size() == 0) {
+      read.retryNanos = clock.nanos() + PAUSE_NANOS;
+    } else {
+      askNext(read);
+    }
+  }
+
+  void tick() {
+    long now = clock.nanos();
+    for (Pending read : pending.values()) {
+      if (read.result.isDone()) {
+        pending.remove(read.read.id());
+      } else if (now - read.startedNanos
+          > (read.read.bulk() ? BULK_DEADLINE_NANOS : POINT_DEADLINE_NANOS)) {
+        fail(
+            read,
+            new SqlException(
+                SqlState.CANNOT_CONNECT_NOW,
+                "no copy of shard %d answers".formatted(read.read.shard())));
+      } else if (now - read.retryNanos > 0) {
+        askNext(read);
+      }
+    }
+  }
+
+  private void fail(Pending read, SqlException cause) {
+    pending.remove(read.read.id());
+    read.result.completeExceptionally(cause);
+  }
+
+  private void askNext(Pending read) {
+    List<NodeId> copies = copies(read);
+    read.retryNanos =
+        clock.nanos() + (read.read.bulk() ? BULK_PATIENCE_NANOS : POINT_PATIENCE_NANOS);
+    network.send(
+        copies.get(read.attempts.getAndIncrement() % copies.size()), Channel.REQUEST, read.read);
+  }
+
+  /** Returns the copies to try, best first. Scans are spread; a point read stays here if it can. */
+  private List<NodeId> copies(Pending read) {
+    ShardPlacement shard = feed.placement().shards().get(read.read.shard());
+    List<NodeId> copies = new ArrayList<>(shard.holders());
+    List<NodeId> inSync = copies.subList(0, shard.inSync().size());
+    int local = read.read.bulk() ? -1 : inSync.indexOf(network.self());
+    Collections.rotate(
+        inSync, local >= 0 ? -local : -inSync.indexOf(shard.leader()) - (read.read.bulk() ? 0 : 1));
+    return copies;
+  }
+}

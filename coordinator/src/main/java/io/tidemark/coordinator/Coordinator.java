@@ -1,0 +1,244 @@
+package io.tidemark.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.consensus.ReplicatedLog;
+import io.tidemark.consensus.ReplicatedLogs;
+import io.tidemark.coordinator.placement.Supervisor;
+import io.tidemark.coordinator.placement.Workers;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.LogRecord;
+import io.tidemark.plan.Relation;
+import io.tidemark.protocol.Command;
+import io.tidemark.protocol.Outcome;
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.Receipts;
+import io.tidemark.protocol.RequestId;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToCoordinator.GatewayStatus;
+import io.tidemark.protocol.ToCoordinator.WorkerStatus;
+import io.tidemark.protocol.ToGateway;
+import io.tidemark.protocol.ToWorker;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The coordinator role: applies the commit log, listens to all nodes, and leads when elected. */
+public final class Coordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+  private static final Duration TICK = Duration.ofMillis(5);
+  private static final Duration HEARTBEAT = Duration.ofMillis(200);
+
+  /** A longer gap between ticks means that this process stood still. */
+  private static final long STANDSTILL_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final Platform platform;
+  private final Network network;
+  private final List<NodeId> coordinators;
+  private final Connectors connectors;
+  private final Supervisor.Formation formation;
+  private final Loop loop;
+  private final Workers workers;
+  private final Gateways gateways;
+  private final EpochWitness witness;
+  private final Reporter reporter;
+  private @Nullable ReplicatedLog log;
+  private ClusterState state = ClusterState.empty();
+  private @Nullable Leader leader;
+  private long tickedNanos;
+
+  private Coordinator(
+      Platform platform,
+      List<NodeId> coordinators,
+      Connectors connectors,
+      Supervisor.Formation formation) {
+    this.platform = platform;
+    this.network = platform.network();
+    this.coordinators = coordinators;
+    this.connectors = connectors;
+    this.formation = formation;
+    loop = platform.newLoop("coordinator");
+    workers = new Workers(platform.clock());
+    gateways = new Gateways(platform.clock());
+    witness = new EpochWitness(network);
+    reporter = new Reporter(platform, coordinators, workers, gateways);
+    tickedNanos = platform.clock().nanos();
+  }
+
+  /** Starts the role, which runs for as long as the node lives. */
+  public static void start(
+      Platform platform,
+      List<NodeId> coordinators,
+      Connectors connectors,
+      Supervisor.Formation formation) {
+    Coordinator coordinator = new Coordinator(platform, coordinators, connectors, formation);
+    coordinator.loop.execute(coordinator::open);
+  }
+
+  private void open() {
+    log = ReplicatedLogs.open(platform, loop, coordinators, new Applier());
+    network.listen(
+        Channel.COORDINATOR,
+        ToCoordinator.class,
+        Runnable::run,
+        (from, message) -> {
+          if (message instanceof ToCoordinator.Confirm confirm) {
+            witness.answer(from, confirm);
+          } else {
+            loop.execute(() -> receive(from, message));
+          }
+        });
+    loop.repeat(TICK, this::step);
+    loop.repeat(HEARTBEAT, this::heartbeat);
+  }
+
+  private ReplicatedLog log() {
+    return requireNonNull(log);
+  }
+
+  private void step() {
+    long gapNanos = platform.clock().nanos() - tickedNanos;
+    tickedNanos += gapNanos;
+    if (gapNanos > STANDSTILL_NANOS) {
+      workers.excuse(gapNanos);
+    }
+    if (leader != null) {
+      leader.step();
+    }
+  }
+
+  private void heartbeat() {
+    ToCoordinator status =
+        new ToCoordinator.CoordinatorStatus(log().isCaughtUp() ? null : log().waitingFor());
+    coordinators.forEach(node -> network.send(node, Channel.COORDINATOR, status));
+    announce();
+  }
+
+  private void receive(NodeId from, ToCoordinator message) {
+    switch (message) {
+      case WorkerStatus status -> {
+        workers.accept(from, status);
+        if (leader != null && status.placementVersion() < state.placement().version()) {
+          inform(from);
+        }
+        step();
+      }
+      case GatewayStatus status -> renew(from, status);
+      case ToCoordinator.CoordinatorStatus status -> reporter.accept(from, status);
+      case ToCoordinator.Submit(RequestId id, Command command) -> submit(from, id, command);
+      case ToCoordinator.Confirm confirm -> witness.answer(from, confirm);
+    }
+  }
+
+  private void renew(NodeId from, GatewayStatus status) {
+    boolean isNews = gateways.accept(status);
+    if (!from.equals(status.gateway())) {
+      return;
+    }
+    if (leader == null) {
+      log()
+          .leader()
+          .filter(node -> !node.equals(network.self()))
+          .ifPresent(node -> network.send(node, Channel.COORDINATOR, status));
+    } else if (isNews) {
+      update(status, Announcement.of(state));
+    }
+  }
+
+  private void submit(NodeId gateway, RequestId id, Command command) {
+    Receipts receipts = state.receiptsOf(gateway, id);
+    Outcome outcome = receipts.outcomeOf(id);
+    if (outcome != null) {
+      network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, outcome));
+    } else if (leader != null && command instanceof Command.Report) {
+      Outcome report = new Outcome.Done(Codec.encode(reporter.report(state, leader)));
+      network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, report));
+    } else if (leader != null && receipts.isNew(id)) {
+      leader.append(new LogRecord.Submitted(gateway, id, command));
+    }
+  }
+
+  private void inform(NodeId worker) {
+    network.send(worker, Channel.WORKER, new ToWorker.Assign(state.placement()));
+    network.send(worker, Channel.WORKER, state.history().notice(state.placement().generation()));
+  }
+
+  private void update(GatewayStatus gateway, Announcement announcement) {
+    ToGateway.Update update = announcement.updateFor(gateway.knowledge());
+    if (update != null) {
+      network.send(gateway.gateway(), Channel.GATEWAY, update);
+    }
+  }
+
+  private void announce() {
+    if (log != null && log.isCaughtUp()) {
+      witness.announce(Announcement.of(state));
+    }
+  }
+
+  /** Applies the log, and on the leader tells the other nodes what changed. */
+  private final class Applier implements ReplicatedLog.StateMachine {
+    @Override
+    public void apply(byte[] bytes) {
+      Placement before = state.placement();
+      LogRecord record = Codec.decode(bytes, LogRecord.class);
+      List<ClusterState.Reply> replies = state.apply(record);
+      announce();
+      if (leader == null) {
+        return;
+      }
+      replies.forEach(reply -> network.send(reply.gateway(), Channel.GATEWAY, reply.message()));
+      Placement placement = state.placement();
+      if (placement.version() != before.version()) {
+        leader.placed(placement.generation() != before.generation());
+        workers.up().forEach(Coordinator.this::inform);
+      } else if (record instanceof LogRecord.Commit) {
+        ToWorker notice = state.history().notice(placement.generation());
+        workers.up().forEach(worker -> network.send(worker, Channel.WORKER, notice));
+      } else if (record instanceof LogRecord.StopSource stop) {
+        LOG.error(
+            "Source {} has stopped: {}",
+            state
+                .history()
+                .newestCatalog()
+                .find(stop.source())
+                .map(Relation::name)
+                .orElse("(dropped)"),
+            stop.reason());
+      }
+      Announcement announcement = Announcement.of(state);
+      gateways.heard().forEach(gateway -> update(gateway, announcement));
+    }
+
+    @Override
+    public byte[] snapshot() {
+      return state.snapshot();
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+      leadershipChanged(false);
+      state = ClusterState.restore(snapshot);
+    }
+
+    @Override
+    public void leadershipChanged(boolean leading) {
+      if (leader != null) {
+        leader.close();
+      }
+      leader =
+          leading
+              ? new Leader(platform, log(), state, workers, gateways, connectors, formation)
+              : null;
+    }
+  }
+}

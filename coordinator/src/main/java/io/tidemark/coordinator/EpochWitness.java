@@ -1,0 +1,46 @@
+package io.tidemark.coordinator;
+
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToGateway;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Network;
+import io.tidemark.types.NodeId;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps epochs rising across the cluster without clocks or a leader. A gateway serves an epoch only
+ * once a majority of witnesses has been told of it, and asks a majority before each batch of
+ * queries; the two majorities meet. Safe from any thread, so that no query waits for the
+ * coordinator's loop.
+ */
+final class EpochWitness {
+  private final Network network;
+  private final AtomicLong highestEpoch = new AtomicLong();
+  private volatile @Nullable Announcement announcement;
+
+  EpochWitness(Network network) {
+    this.network = network;
+  }
+
+  /**
+   * Must not be called before the log has caught up. A restart forgets what gateways told this
+   * witness, but all of that was committed, so catching up covers it.
+   */
+  void announce(Announcement latest) {
+    announcement = latest;
+  }
+
+  void answer(NodeId gateway, ToCoordinator.Confirm request) {
+    Announcement latest = announcement;
+    if (latest != null) {
+      long highest =
+          highestEpoch.accumulateAndGet(
+              Math.max(request.knowledge().epoch(), latest.epoch().epoch()), Math::max);
+      network.send(
+          gateway,
+          Channel.GATEWAY,
+          new ToGateway.Confirmed(request.round(), highest, latest.updateFor(request.knowledge())));
+    }
+  }
+}

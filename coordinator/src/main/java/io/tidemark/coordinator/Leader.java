@@ -1,0 +1,239 @@
+package io.tidemark.coordinator;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.consensus.ReplicatedLog;
+import io.tidemark.coordinator.epochs.EpochDriver;
+import io.tidemark.coordinator.epochs.Pacing;
+import io.tidemark.coordinator.epochs.SourceWatch;
+import io.tidemark.coordinator.placement.Supervisor;
+import io.tidemark.coordinator.placement.Workers;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.History;
+import io.tidemark.coordinator.state.LogRecord;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.Placement;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.Stamp;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a coordinator does while it leads. It starts with a generation of its own, so that nothing a
+ * deposed leader still sends can mix with its epochs.
+ */
+final class Leader implements EpochDriver.Commits, AutoCloseable {
+  /** Users are promised ten minutes from when the pin is granted. */
+  static final Duration PIN_LIFETIME = Duration.ofMinutes(12);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+  private static final long STALL_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long LONGEST_STALL_NANOS = Duration.ofMinutes(5).toNanos();
+  private static final long CHECK_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long GROW_NANOS = Duration.ofMillis(300).toNanos();
+
+  /** A handover costs a rollback, so it waits for the cluster to have been calm for this long. */
+  private static final long CALM_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final Platform platform;
+  private final Clock clock;
+  private final ReplicatedLog log;
+  private final ClusterState state;
+  private final Workers workers;
+  private final Gateways gateways;
+  private final Supervisor supervisor;
+  private final SourceWatch watch;
+  private final Pacing pacing = new Pacing();
+  private final long author;
+  private final long startedNanos;
+  private final Map<Long, Long> pinSeenNanos = new HashMap<>();
+
+  private @Nullable EpochDriver driver;
+  private Stamp proposed;
+  private long proposedPlacement;
+  private long placedNanos;
+  private long checkedNanos;
+  private long grownNanos;
+  private long stallNanos = STALL_NANOS;
+  private @Nullable String loggedObstacle;
+
+  Leader(
+      Platform platform,
+      ReplicatedLog log,
+      ClusterState state,
+      Workers workers,
+      Gateways gateways,
+      Connectors connectors,
+      Supervisor.Formation formation) {
+    this.platform = platform;
+    this.clock = platform.clock();
+    this.log = log;
+    this.state = state;
+    this.workers = workers;
+    this.gateways = gateways;
+    supervisor = new Supervisor(clock, workers, formation);
+    watch = new SourceWatch(clock, connectors);
+    author = platform.newRandom().nextLong();
+    startedNanos = clock.nanos();
+    checkedNanos = startedNanos - CHECK_NANOS;
+    proposed = state.history().latest().stamp();
+    proposedPlacement = state.placement().version();
+    gateways.inherit(state.history());
+    watch.follow(state.history().newestCatalog());
+  }
+
+  SourceWatch watch() {
+    return watch;
+  }
+
+  /** Returns why no epochs commit, if the reason needs an operator or a node to come back. */
+  @Nullable String obstacle() {
+    Placement placement = state.placement();
+    if (driver != null
+        && placement.shards().stream()
+            .anyMatch(shard -> shard.inSync().size() < placement.minCopies())) {
+      return "commits wait until every shard has %d copies in sync"
+          .formatted(placement.minCopies());
+    }
+    return supervisor.obstacle();
+  }
+
+  /** Does whatever is due. */
+  void step() {
+    // No commit may be decided by an in-sync set that a record on its way is about to replace.
+    if (isPlacing()) {
+      return;
+    }
+    if (clock.nanos() - checkedNanos >= CHECK_NANOS) {
+      checkedNanos = clock.nanos();
+      supervise();
+      expirePins();
+    }
+    if (driver != null && !isPlacing()) {
+      driver.step();
+    }
+  }
+
+  /** Takes note of a placement that the log has accepted. */
+  void placed(boolean newGeneration) {
+    if (state.placementAuthor() != author) {
+      throw new InvariantViolation(
+          "placement %d is another leader's".formatted(state.placement().version()));
+    }
+    placedNanos = clock.nanos();
+    if (newGeneration) {
+      driver = new EpochDriver(platform, state, workers, watch, pacing, this);
+    }
+  }
+
+  @Override
+  public void commit(Stamp predecessor, CommittedEpoch epoch) {
+    History history = state.history();
+    // A new leader first gives the gateways time to renew their leases.
+    boolean informed = clock.nanos() - startedNanos > Workers.SILENCE.toNanos();
+    long floor = informed ? gateways.floor(history.latest().epoch()) : history.floor();
+    append(new LogRecord.Commit(predecessor, epoch, floor, gateways.holds(history)));
+    proposed = epoch.stamp();
+    stallNanos = Math.max(STALL_NANOS, stallNanos - stallNanos / 8);
+  }
+
+  @Override
+  public void append(LogRecord record) {
+    log.append(Codec.encode(record));
+  }
+
+  @Override
+  public void close() {
+    watch.close();
+  }
+
+  private boolean isPlacing() {
+    return state.placement().version() < proposedPlacement;
+  }
+
+  private void supervise() {
+    Placement placement = state.placement();
+    Optional<NodeId> failed = driver == null ? Optional.empty() : supervisor.failedNode(placement);
+    if (driver == null) {
+      recover("the last one has no driver");
+    } else if (failed.isPresent()) {
+      recover(failed.get() + " failed or restarted");
+    } else if (driver.overdueNanos() > stallNanos && breakStall(driver)) {
+      stallNanos = Math.min(LONGEST_STALL_NANOS, 2 * stallNanos);
+    } else {
+      boolean grow = clock.nanos() - grownNanos > GROW_NANOS;
+      grownNanos = grow ? clock.nanos() : grownNanos;
+      Placement adjusted = supervisor.adjust(placement, proposed.epoch(), grow);
+      if (adjusted != null) {
+        propose(adjusted);
+      } else if (grow
+          && clock.nanos() - placedNanos > CALM_NANOS
+          && supervisor.wantsHandover(placement)) {
+        recover("shards change their leaders");
+      }
+    }
+    String obstacle = obstacle();
+    if (obstacle != null && !obstacle.equals(loggedObstacle)) {
+      LOG.warn("No epochs commit: {}", obstacle);
+    }
+    loggedObstacle = obstacle;
+  }
+
+  private boolean breakStall(EpochDriver stalled) {
+    Placement placement = state.placement();
+    SortedMap<NodeId, List<NodeId>> stragglers = stalled.stragglers();
+    Optional<NodeId> culprit = Blame.culprit(stragglers, Supervisor.inSyncNodes(placement).size());
+    // Work that is merely slow gets longer, since a rollback would only start it again.
+    if (stragglers.isEmpty() || (culprit.isEmpty() && stalled.overdueNanos() < 5 * stallNanos)) {
+      return false;
+    }
+    culprit.ifPresent(supervisor::distrust);
+    recover(
+        "epoch %d waits for %s"
+            .formatted(proposed.epoch() + 1, culprit.map(NodeId::name).orElse("most workers")));
+    return true;
+  }
+
+  private void recover(String reason) {
+    driver = null;
+    Placement next = supervisor.recover(state.placement(), proposed);
+    if (next != null) {
+      LOG.info(
+          "Starting generation {} after epoch {} on {}, because {}",
+          next.generation(),
+          proposed.epoch(),
+          next.memberNodes(),
+          reason);
+      propose(next);
+    }
+  }
+
+  private void propose(Placement placement) {
+    proposedPlacement = placement.version();
+    append(new LogRecord.Place(placement, author));
+  }
+
+  private void expirePins() {
+    List<History.Pin> pins = state.history().pins();
+    pinSeenNanos
+        .keySet()
+        .retainAll(pins.stream().map(History.Pin::serial).collect(Collectors.toSet()));
+    for (History.Pin pin : pins) {
+      if (clock.nanos() - pinSeenNanos.computeIfAbsent(pin.serial(), _ -> clock.nanos())
+          > PIN_LIFETIME.toNanos()) {
+        append(new LogRecord.ExpirePin(pin.epoch(), pin.serial()));
+      }
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package io.tidemark.coordinator.epochs;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.SourceReader.Backlog;
+import io.tidemark.coordinator.placement.Workers;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.LogRecord;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.Stamp;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Decides what each epoch of one generation reads. */
+final class EpochPlanner {
+  /** How long a source whose backlog is unknown holds back those that it meets in a view. */
+  private static final Duration UNKNOWN_BACKLOG_WAIT = Duration.ofSeconds(3);
+
+  private final Clock clock;
+  private final ClusterState state;
+  private final Workers workers;
+  private final SourceWatch watch;
+  private final Pacing pacing;
+  private final Builds builds;
+  private final Consumer<LogRecord> log;
+  private final TimeCut timeCut = new TimeCut();
+
+  /** As committed, plus the partitions that were found since. */
+  private final SortedMap<RelationId, SourceProgress> sources = new TreeMap<>();
+
+  private final Map<RelationId, Long> unknownSinceNanos = new HashMap<>();
+  private long catalogVersion = -1;
+
+  /** A plan, with what the leader needs to commit it. */
+  record Planned(EpochPlan plan, Catalog catalog, SortedMap<RelationId, SourceProgress> sources) {}
+
+  EpochPlanner(
+      Clock clock,
+      ClusterState state,
+      Workers workers,
+      SourceWatch watch,
+      Pacing pacing,
+      Builds builds,
+      Consumer<LogRecord> log) {
+    this.clock = clock;
+    this.state = state;
+    this.workers = workers;
+    this.watch = watch;
+    this.pacing = pacing;
+    this.builds = builds;
+    this.log = log;
+  }
+
+  /** Returns whether the catalog has changed since the last plan. */
+  boolean isOutdated() {
+    return catalogVersion != state.history().newestCatalog().version();
+  }
+
+  Planned plan(Stamp stamp) {
+    Catalog catalog = state.history().newestCatalog();
+    boolean changed = isOutdated();
+    catalogVersion = catalog.version();
+    watch.follow(catalog);
+    sources.keySet().removeIf(source -> catalog.find(source).isEmpty());
+    SourceWatch.sourcesOf(catalog).forEach(source -> discover(source.id()));
+
+    List<EpochPlan.Load> loads = builds.planLoads(catalog, sources, pacing.shardsPerLoad());
+    SortedMap<RelationId, Long> oldest = new TreeMap<>();
+    sources.forEach((id, progress) -> {
+      if (isReadable(catalog, id)
+          && Builds.hasPublishedReader(catalog, id)
+          && !watch.isUnreachable(id)) {
+        oldest.put(id, oldestUnreadMillis(stamp.generation(), id, progress));
+      }
+    });
+    Map<RelationId, Long> horizons = timeCut.horizons(catalog, oldest, clock.wallMillis());
+    List<EpochPlan.Feed> feeds =
+        sources.keySet().stream()
+            .map(id -> feed(catalog, id, horizons.getOrDefault(id, SourceReader.UNLIMITED)))
+            .toList();
+    return new Planned(
+        new EpochPlan(stamp, changed ? catalog : null, pacing.eventsPerLane(), feeds, loads),
+        catalog,
+        new TreeMap<>(sources));
+  }
+
+  private EpochPlan.Feed feed(Catalog catalog, RelationId source, long horizonMillis) {
+    SourceProgress progress = requireNonNull(sources.get(source));
+    List<EpochPlan.Replay> replays = builds.replays(catalog, source, progress);
+    boolean live = Builds.hasPublishedReader(catalog, source);
+    long[] starts = progress.offsets();
+    if (!live && replays.size() == 1) {
+      // Nothing depends on the events before the only view's start, which may be gone.
+      starts = Offsets.later(starts, replays.getFirst().starts());
+    }
+    boolean reading = isReadable(catalog, source) && (live || !replays.isEmpty());
+    return new EpochPlan.Feed(source, progress.identity(), starts, reading, horizonMillis, replays);
+  }
+
+  private boolean isReadable(Catalog catalog, RelationId source) {
+    return !((Relation.Source) catalog.get(source)).paused() && state.whyStopped(source) == null;
+  }
+
+  private void discover(RelationId source) {
+    SourceProgress committed = state.history().latest().sources().get(source);
+    SourceProgress known = sources.getOrDefault(source, committed);
+    SourceMonitor.Found found = watch.found(source);
+    if (known == null) {
+      if (found != null) {
+        sources.put(
+            source,
+            new SourceProgress(found.identity(), found.starts(), found.starts(), Backlog.UNKNOWN));
+      }
+      return;
+    }
+    long[] origins = known.origins();
+    if (found != null && found.identity().equals(known.identity())) {
+      // A partition that was added later is read from offset 0: what is gone from it was skipped.
+      origins = Arrays.copyOf(origins, Math.max(origins.length, found.starts().length));
+    } else if (found != null && state.whyStopped(source) == null) {
+      log.accept(new LogRecord.StopSource(source, "its topic was deleted and created again"));
+    }
+    SourceProgress latest = committed == null ? known : committed;
+    sources.put(
+        source,
+        new SourceProgress(
+            known.identity(),
+            origins,
+            Offsets.extend(latest.offsets(), origins),
+            latest.completeMillis()));
+  }
+
+  private long oldestUnreadMillis(long generation, RelationId source, SourceProgress progress) {
+    long oldest = SourceReader.UNLIMITED;
+    boolean unknown = false;
+    for (NodeId member : state.placement().memberNodes()) {
+      ToCoordinator.Work work = workers.work(member, generation);
+      long reported =
+          work == null
+              ? Backlog.UNKNOWN
+              : work.oldestUnreadMillis().getOrDefault(source, Backlog.UNKNOWN);
+      unknown |= reported == Backlog.UNKNOWN;
+      oldest = reported == Backlog.UNKNOWN ? oldest : Math.min(oldest, reported);
+    }
+    if (!unknown) {
+      unknownSinceNanos.remove(source);
+      return oldest;
+    }
+    long waitedNanos =
+        clock.nanos() - unknownSinceNanos.computeIfAbsent(source, _ -> clock.nanos());
+    return waitedNanos < UNKNOWN_BACKLOG_WAIT.toNanos()
+        ? Math.min(oldest, progress.completeMillis())
+        : oldest;
+  }
+}

@@ -1,0 +1,139 @@
+package io.tidemark.coordinator.epochs;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.plan.ViewError;
+import io.tidemark.protocol.BuildProgress;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.EpochResult.Reading;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.RelationId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Puts the members' results for an epoch together into what its commit record says. */
+final class EpochSummary {
+  private final EpochPlanner.Planned planned;
+  private final List<EpochResult> results;
+  private final CommittedEpoch previous;
+  private final long timeMicros;
+
+  EpochSummary(
+      EpochPlanner.Planned planned,
+      long timeMicros,
+      List<EpochResult> results,
+      CommittedEpoch previous) {
+    this.planned = planned;
+    this.timeMicros = timeMicros;
+    this.results = results;
+    this.previous = previous;
+  }
+
+  CommittedEpoch toCommit(SourceWatch watch) {
+    SortedMap<RelationId, SourceProgress> sources = new TreeMap<>();
+    SortedMap<RelationId, BuildProgress> builds = new TreeMap<>();
+    planned
+        .plan()
+        .loads()
+        .forEach(load -> builds.put(load.view(), new BuildProgress(load.to(), new TreeMap<>())));
+    for (EpochPlan.Feed feed : planned.plan().feeds()) {
+      long[] offsets = offsets(feed, null);
+      long[] origins = requireNonNull(planned.sources().get(feed.source())).origins();
+      sources.put(
+          feed.source(),
+          new SourceProgress(
+              feed.identity(), origins, offsets, completeMillis(feed, offsets, watch)));
+      for (EpochPlan.Replay replay : feed.replays()) {
+        requireNonNull(builds.get(replay.view()))
+            .offsets()
+            .put(feed.source(), offsets(feed, replay.view()));
+      }
+    }
+    // A build that waits for a source to answer after a recovery keeps what it has.
+    previous
+        .builds()
+        .forEach((view, progress) -> {
+          if (planned
+              .catalog()
+              .views()
+              .anyMatch(other -> other.building() && other.id().equals(view))) {
+            builds.putIfAbsent(view, progress);
+          }
+        });
+    return new CommittedEpoch(
+        planned.plan().stamp(), timeMicros, planned.catalog().version(), sources, builds, errors());
+  }
+
+  Stream<Reading> readings() {
+    return results.stream().flatMap(result -> result.readings().stream());
+  }
+
+  private Stream<Reading> readings(EpochPlan.Feed feed, @Nullable RelationId view) {
+    return readings()
+        .filter(reading ->
+            reading.source().equals(feed.source()) && Objects.equals(reading.view(), view));
+  }
+
+  private long[] offsets(EpochPlan.Feed feed, @Nullable RelationId view) {
+    SortedMap<Integer, Long> reported = new TreeMap<>();
+    readings(feed, view).forEach(reading -> reported.putAll(reading.offsets()));
+    if (reported.size() != feed.starts().length) {
+      throw new InvariantViolation(
+          "%s has offsets for partitions %s of the %d of source %s"
+              .formatted(
+                  planned.plan().stamp(), reported.keySet(), feed.starts().length, feed.source()));
+    }
+    return reported.values().stream().mapToLong(Long::longValue).toArray();
+  }
+
+  private long completeMillis(EpochPlan.Feed feed, long[] offsets, SourceWatch watch) {
+    SourceProgress before = previous.sources().get(feed.source());
+    long earlier = before == null ? SourceReader.Backlog.UNKNOWN : before.completeMillis();
+    SourceMonitor.Found found = watch.found(feed.source());
+    if (found == null || !found.identity().equals(feed.identity())) {
+      return earlier;
+    }
+    long nowMillis = timeMicros / 1000;
+    if (!feed.reading()) {
+      return Offsets.behind(offsets, found.ends()).isEmpty() ? nowMillis : earlier;
+    }
+    long oldest =
+        readings(feed, null)
+            .mapToLong(Reading::oldestUnreadMillis)
+            .min()
+            .orElse(SourceReader.UNLIMITED);
+    return Math.max(earlier, Math.min(oldest, nowMillis));
+  }
+
+  private List<ViewError> errors() {
+    Map<List<Object>, ViewError> byCause = new LinkedHashMap<>();
+    Stream.concat(
+            previous.errors().stream(),
+            results.stream().flatMap(result -> result.errors().stream()))
+        .forEach(error ->
+            byCause.merge(
+                List.of(error.view(), error.state(), error.message()),
+                error,
+                (a, b) ->
+                    new ViewError(
+                        a.view(),
+                        a.state(),
+                        a.message(),
+                        b.rows() > 0 ? b.example() : a.example(),
+                        a.rows() + b.rows())));
+    return byCause.values().stream()
+        .filter(error -> error.rows() != 0 && planned.catalog().find(error.view()).isPresent())
+        .toList();
+  }
+}

@@ -1,0 +1,32 @@
+package io.tidemark.coordinator.epochs;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Arithmetic on offsets by partition. Arrays differ in length when partitions were added. */
+final class Offsets {
+  private Offsets() {}
+
+  /** Returns the offsets, followed by the defaults of the partitions that they lack. */
+  static long[] extend(long[] offsets, long[] defaults) {
+    long[] extended = Arrays.copyOf(defaults, Math.max(offsets.length, defaults.length));
+    System.arraycopy(offsets, 0, extended, 0, offsets.length);
+    return extended;
+  }
+
+  /** Returns the offsets, each raised to the other's if that is later. */
+  static long[] later(long[] offsets, long[] others) {
+    return IntStream.range(0, offsets.length)
+        .mapToLong(p -> p < others.length ? Math.max(offsets[p], others[p]) : offsets[p])
+        .toArray();
+  }
+
+  /** Returns the partitions in which the offsets lie before the others. */
+  static List<Integer> behind(long[] offsets, long[] others) {
+    return IntStream.range(0, Math.min(offsets.length, others.length))
+        .filter(p -> offsets[p] < others[p])
+        .boxed()
+        .toList();
+  }
+}

@@ -1,0 +1,44 @@
+package io.tidemark.coordinator.epochs;
+
+import java.time.Duration;
+
+/**
+ * Sizes epochs by how long workers take over them. What does not fit waits in the source, so a
+ * backlog is committed in small epochs and memory stays bounded.
+ */
+public final class Pacing {
+  private static final long TARGET_NANOS = Duration.ofMillis(400).toNanos();
+  private static final int MIN_EVENTS = 2_000;
+  private static final int MAX_EVENTS = 400_000;
+  private static final int FIRST_SHARDS = 4;
+
+  private int eventsPerLane = 50_000;
+  private int shardsPerLoad = FIRST_SHARDS;
+
+  int eventsPerLane() {
+    return eventsPerLane;
+  }
+
+  /** Returns how many shards of stored tables a new view loads in one epoch. */
+  int shardsPerLoad() {
+    return shardsPerLoad;
+  }
+
+  /** Learns from an epoch that all members sealed this long after its barrier. */
+  void observe(long tookNanos, int mostEvents, boolean loaded) {
+    if (tookNanos > TARGET_NANOS) {
+      if (mostEvents > 0) {
+        eventsPerLane = Math.max(MIN_EVENTS, Math.min(eventsPerLane, mostEvents * 3 / 4));
+      }
+    } else if (mostEvents >= eventsPerLane * 3 / 4) {
+      eventsPerLane = Math.min(MAX_EVENTS, eventsPerLane * 3 / 2);
+    }
+    if (!loaded) {
+      shardsPerLoad = FIRST_SHARDS;
+    } else if (tookNanos > TARGET_NANOS) {
+      shardsPerLoad = Math.max(1, shardsPerLoad / 2);
+    } else if (tookNanos < TARGET_NANOS / 2) {
+      shardsPerLoad = Math.min(1 << 16, shardsPerLoad * 2);
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.tidemark.coordinator.epochs;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.RelationId;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's view of what the sources' logs hold. */
+public final class SourceWatch implements AutoCloseable {
+  /** How long a source may take to answer at first before it counts as unreachable. */
+  private static final Duration FIRST_ANSWER = Duration.ofSeconds(3);
+
+  private final Clock clock;
+  private final Connectors connectors;
+  private final SortedMap<RelationId, Watched> watched = new TreeMap<>();
+
+  private record Watched(SourceMonitor monitor, long sinceNanos) {}
+
+  public SourceWatch(Clock clock, Connectors connectors) {
+    this.clock = clock;
+    this.connectors = connectors;
+  }
+
+  /** Returns the sources that users created. */
+  public static List<Relation.Source> sourcesOf(Catalog catalog) {
+    return catalog.userRelations().stream()
+        .filter(Relation.Source.class::isInstance)
+        .map(Relation.Source.class::cast)
+        .toList();
+  }
+
+  /** Watches the catalog's sources and no others. */
+  public void follow(Catalog catalog) {
+    for (RelationId source : List.copyOf(watched.keySet())) {
+      if (catalog.find(source).isEmpty()) {
+        requireNonNull(watched.remove(source)).monitor.close();
+      }
+    }
+    for (Relation.Source source : sourcesOf(catalog)) {
+      watched.computeIfAbsent(
+          source.id(), _ -> new Watched(connectors.monitor(source), clock.nanos()));
+    }
+  }
+
+  public SourceMonitor.Finding finding(RelationId source) {
+    Watched entry = watched.get(source);
+    return entry == null
+        ? new SourceMonitor.Unreachable("it is not watched yet")
+        : entry.monitor.latest();
+  }
+
+  SourceMonitor.@Nullable Found found(RelationId source) {
+    return finding(source) instanceof SourceMonitor.Found found ? found : null;
+  }
+
+  /** Returns whether the source has not answered although it has had the time to. */
+  boolean isUnreachable(RelationId source) {
+    Watched entry = watched.get(source);
+    return entry != null
+        && found(source) == null
+        && clock.nanos() - entry.sinceNanos > FIRST_ANSWER.toNanos();
+  }
+
+  @Override
+  public void close() {
+    follow(Catalog.EMPTY);
+  }
+}

@@ -1,0 +1,90 @@
+package io.tidemark.coordinator.epochs;
+
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.SourceReader.Backlog;
+import io.tidemark.plan.Catalog;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+
+/**
+ * Cuts a backlog by record time. Sources that meet in a view may read only a window past the one
+ * that is furthest behind, so that a replay does not run stock ahead of orders.
+ */
+final class TimeCut {
+  private static final long MIN_WINDOW_MILLIS = 1000;
+
+  private final SortedMap<RelationId, Cut> cuts = new TreeMap<>();
+
+  private record Cut(long horizonMillis, long windowMillis) {}
+
+  /**
+   * Returns each source's horizon for the next epoch.
+   *
+   * @param oldestUnreadMillis for the sources that can be read now; the others hold nobody back
+   */
+  Map<RelationId, Long> horizons(
+      Catalog catalog, SortedMap<RelationId, Long> oldestUnreadMillis, long nowMillis) {
+    Map<RelationId, Long> horizons = new HashMap<>();
+    for (SortedSet<RelationId> group : groups(catalog)) {
+      long oldest =
+          group.stream()
+              .mapToLong(id -> oldestUnreadMillis.getOrDefault(id, SourceReader.UNLIMITED))
+              .min()
+              .orElseThrow();
+      long horizon = horizon(group.first(), oldest, nowMillis);
+      group.forEach(id -> horizons.put(id, horizon));
+    }
+    return horizons;
+  }
+
+  private long horizon(RelationId group, long oldestMillis, long nowMillis) {
+    if (oldestMillis == Backlog.UNKNOWN) {
+      return Long.MIN_VALUE;
+    }
+    Cut last = cuts.remove(group);
+    long window = MIN_WINDOW_MILLIS;
+    if (last != null) {
+      // The window follows what one epoch can take in: a sparse year must not take a year.
+      boolean reached = oldestMillis > last.horizonMillis;
+      boolean farOff = oldestMillis < last.horizonMillis - last.windowMillis * 3 / 4;
+      window =
+          reached
+              ? last.windowMillis * 2
+              : farOff ? Math.max(window, last.windowMillis / 2) : last.windowMillis;
+    }
+    if (oldestMillis >= nowMillis - window) {
+      // Nobody is behind. A limit would only hold back producers whose clocks run fast.
+      return SourceReader.UNLIMITED;
+    }
+    cuts.put(group, new Cut(oldestMillis + window, window));
+    return oldestMillis + window;
+  }
+
+  /** Returns the sets of relations that published views tie together. */
+  private static List<SortedSet<RelationId>> groups(Catalog catalog) {
+    List<SortedSet<RelationId>> groups = new ArrayList<>();
+    catalog
+        .views()
+        .filter(view -> !view.building())
+        .forEach(view -> {
+          SortedSet<RelationId> joined = view.reads();
+          joined.add(view.id());
+          groups.removeIf(group -> {
+            boolean overlaps = !Collections.disjoint(group, joined);
+            if (overlaps) {
+              joined.addAll(group);
+            }
+            return overlaps;
+          });
+          groups.add(joined);
+        });
+    return groups;
+  }
+}

@@ -1,0 +1,304 @@
+package io.tidemark.coordinator.placement;
+
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.Placement.Member;
+import io.tidemark.protocol.ShardPlacement;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.Stamp;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's decisions about placement. A copy is trusted only for what its node has shown that
+ * its disk holds, so an empty or old disk is never promoted or counted.
+ */
+public final class Supervisor {
+  /** How long the copies of a failed node wait for it before they are rebuilt elsewhere. */
+  private static final Duration REBUILD_AFTER = Duration.ofSeconds(20);
+
+  /** The same while commits wait for those copies. */
+  private static final Duration URGENT_REBUILD_AFTER = Duration.ofSeconds(3);
+
+  /** After a restart of the cluster, a short wait for slow starters saves catching them up. */
+  private static final Duration START_GRACE = Duration.ofSeconds(5);
+
+  private final Clock clock;
+  private final Workers workers;
+  private final Formation formation;
+  private final Probation probation;
+  private final long startedNanos;
+  private final Map<NodeId, Long> downSinceNanos = new HashMap<>();
+  private final Map<NodeId, Long> relied = new HashMap<>();
+  private @Nullable String obstacle;
+
+  /** The shape of a new cluster, and how many workers it waits for. */
+  public record Formation(int shards, int workers) {}
+
+  public Supervisor(Clock clock, Workers workers, Formation formation) {
+    this.clock = clock;
+    this.workers = workers;
+    this.formation = formation;
+    this.probation = new Probation(clock);
+    this.startedNanos = clock.nanos();
+  }
+
+  /** Returns why the last attempt at a recovery found no way, if it did not. */
+  public @Nullable String obstacle() {
+    return obstacle;
+  }
+
+  /**
+   * Returns a node without which the generation cannot go on: a member that failed, or any in-sync
+   * node that restarted and so lost deltas that are not committed yet.
+   */
+  public Optional<NodeId> failedNode(Placement placement) {
+    SortedSet<NodeId> inSync = inSyncNodes(placement);
+    relied.keySet().retainAll(inSync);
+    placement.members().forEach(member -> relied.put(member.node(), member.incarnation()));
+    return inSync.stream()
+        .filter(node ->
+            workers.isUp(node)
+                ? relied.computeIfAbsent(node, this::incarnation) != incarnation(node)
+                : placement.memberNodes().contains(node))
+        .findFirst();
+  }
+
+  /** Stops relying on a node that is up but holds commits back. */
+  public void distrust(NodeId node) {
+    if (workers.isUp(node)) {
+      probation.impose(node, incarnation(node));
+    }
+  }
+
+  /**
+   * Returns a new generation that goes on from the base, or null if some shard has no copy of it.
+   */
+  public @Nullable Placement recover(Placement old, Stamp base) {
+    obstacle = null;
+    relied.clear();
+    if (old.shards().isEmpty()) {
+      return form();
+    }
+    if (clock.nanos() - startedNanos < START_GRACE.toNanos()
+        && !workers.known().containsAll(inSyncNodes(old))) {
+      obstacle = "waiting for workers to start";
+      return null;
+    }
+    Function<NodeId, BitSet> holdings = workers.holdings(old, base.epoch());
+    List<NodeId> up = workers.up();
+    List<ShardPlacement> shards = new ArrayList<>();
+    for (int i = 0; i < old.shards().size(); i++) {
+      int shard = i;
+      ShardPlacement copies = old.shards().get(shard);
+      Predicate<NodeId> holds =
+          node -> workers.isUp(node) && (base.epoch() == 0 || holdings.apply(node).get(shard));
+      List<NodeId> valid = copies.holders().stream().filter(holds).toList();
+      valid = valid.isEmpty() ? up.stream().filter(holds).limit(1).toList() : valid;
+      if (valid.isEmpty()) {
+        obstacle =
+            "no running worker holds shard %d at epoch %d; start one of %s with its data"
+                .formatted(shard, base.epoch(), copies.inSync());
+        return null;
+      }
+      shards.add(copies.withInSync(trusted(valid, old.minCopies())));
+    }
+    return nextGeneration(old, base, shards);
+  }
+
+  /** Returns whether a new generation would spread the lead of shards better. */
+  public boolean wantsHandover(Placement placement) {
+    return !chooseLeaders(placement.shards())
+        .equals(placement.shards().stream().map(ShardPlacement::leader).toList());
+  }
+
+  /**
+   * Returns the placement with its copies brought up to date, or null if they are. Leaders and the
+   * generation stay, so nothing rolls back.
+   *
+   * @param committedEpoch the latest epoch whose commit is in the log or on its way there
+   * @param grow whether to admit copies and move homes as well, rather than only drop copies
+   */
+  public @Nullable Placement adjust(Placement old, long committedEpoch, boolean grow) {
+    Function<NodeId, BitSet> holdings = workers.holdings(old, committedEpoch);
+    List<List<NodeId>> homes =
+        grow ? rehome(old) : old.shards().stream().map(ShardPlacement::homes).toList();
+    List<ShardPlacement> shards = new ArrayList<>();
+    for (int i = 0; i < old.shards().size(); i++) {
+      int shard = i;
+      ShardPlacement copies = old.shards().get(shard);
+      List<NodeId> valid =
+          (grow ? copies.holders() : copies.inSync())
+              .stream()
+                  .filter(node ->
+                      node.equals(copies.leader())
+                          || (workers.isUp(node)
+                              && (committedEpoch == 0 || holdings.apply(node).get(shard))))
+                  .toList();
+      List<NodeId> inSync = new ArrayList<>(trusted(valid, old.minCopies()));
+      if (!inSync.contains(copies.leader())) {
+        inSync.add(copies.leader());
+      }
+      if (inSync.containsAll(homes.get(shard)) && homes.get(shard).size() >= old.minCopies()) {
+        inSync.removeIf(node -> !homes.get(shard).contains(node) && !node.equals(copies.leader()));
+      }
+      shards.add(new ShardPlacement(copies.leader(), homes.get(shard), inSync));
+    }
+    SortedMap<NodeId, String> addresses = addresses(old);
+    if (shards.equals(old.shards()) && addresses.equals(old.addresses())) {
+      return null;
+    }
+    return new Placement(
+        old.version() + 1,
+        old.generation(),
+        old.base(),
+        old.lineage(),
+        old.members(),
+        addresses,
+        minCopies(old, shards),
+        shards);
+  }
+
+  /** Returns the nodes that commits wait for. */
+  public static SortedSet<NodeId> inSyncNodes(Placement placement) {
+    return placement.shards().stream()
+        .flatMap(shard -> shard.inSync().stream())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private @Nullable Placement form() {
+    List<NodeId> up = workers.up();
+    if (up.size() < formation.workers()) {
+      obstacle =
+          "waiting for %d workers to form the cluster; %d have joined"
+              .formatted(formation.workers(), up.size());
+      return null;
+    }
+    List<ShardPlacement> shards =
+        Homes.spread(Collections.nCopies(formation.shards(), List.of()), machines(up)).stream()
+            .map(homes -> new ShardPlacement(homes.getFirst(), homes, homes))
+            .toList();
+    return nextGeneration(Placement.NONE, Stamp.ORIGIN, shards);
+  }
+
+  private Placement nextGeneration(Placement old, Stamp base, List<ShardPlacement> copies) {
+    List<NodeId> leaders = chooseLeaders(copies);
+    List<ShardPlacement> shards =
+        IntStream.range(0, copies.size())
+            .mapToObj(i ->
+                new ShardPlacement(leaders.get(i), copies.get(i).homes(), copies.get(i).inSync()))
+            .toList();
+    List<Member> members =
+        new TreeSet<>(leaders).stream().map(node -> new Member(node, incarnation(node))).toList();
+    long generation = old.generation() + 1;
+    return new Placement(
+        old.version() + 1,
+        generation,
+        base,
+        old.lineage().then(generation, base.epoch()),
+        members,
+        addresses(old),
+        minCopies(old, shards),
+        shards);
+  }
+
+  /**
+   * Prefers nodes that are done catching up, so that a returning node takes its lead back in one
+   * step.
+   */
+  private List<NodeId> chooseLeaders(List<ShardPlacement> shards) {
+    Set<NodeId> leading = shards.stream().map(ShardPlacement::leader).collect(Collectors.toSet());
+    Set<NodeId> catchingUp = new HashSet<>();
+    shards.forEach(shard ->
+        shard.homes().stream()
+            .filter(node -> !shard.inSync().contains(node) && !leading.contains(node))
+            .forEach(catchingUp::add));
+    List<List<NodeId>> candidates = new ArrayList<>();
+    for (ShardPlacement shard : shards) {
+      List<NodeId> fit = prefer(shard.inSync(), node -> !isOnProbation(node));
+      candidates.add(
+          prefer(prefer(fit, node -> !catchingUp.contains(node)), shard.homes()::contains));
+    }
+    return Leaders.choose(shards.stream().map(ShardPlacement::leader).toList(), candidates);
+  }
+
+  private List<List<NodeId>> rehome(Placement placement) {
+    boolean blocked =
+        placement.shards().stream()
+            .anyMatch(shard -> shard.inSync().size() < placement.minCopies());
+    long patienceNanos = (blocked ? URGENT_REBUILD_AFTER : REBUILD_AFTER).toNanos();
+    List<NodeId> usable = new ArrayList<>(workers.up());
+    downSinceNanos.keySet().removeIf(workers::isUp);
+    Set<NodeId> used =
+        placement.shards().stream()
+            .flatMap(shard -> shard.homes().stream())
+            .collect(Collectors.toCollection(TreeSet::new));
+    List<NodeId> awaited = new ArrayList<>();
+    for (NodeId node : used) {
+      if (!workers.isUp(node)
+          && clock.nanos() - downSinceNanos.computeIfAbsent(node, _ -> clock.nanos())
+              < patienceNanos) {
+        awaited.add(node);
+      }
+    }
+    List<List<NodeId>> current = placement.shards().stream().map(ShardPlacement::homes).toList();
+    boolean nowhereElse =
+        usable.size() < ShardPlacement.COPIES
+            && used.containsAll(usable)
+            && used.size() <= ShardPlacement.COPIES;
+    return !awaited.isEmpty() || nowhereElse ? current : Homes.spread(current, machines(usable));
+  }
+
+  /** Leaves out nodes on probation, unless a commit could not do without them. */
+  private List<NodeId> trusted(List<NodeId> valid, int minCopies) {
+    List<NodeId> trusted = valid.stream().filter(node -> !isOnProbation(node)).toList();
+    return trusted.size() < minCopies ? valid : trusted;
+  }
+
+  /** Once every shard has had two copies, no commit is ever made with fewer. */
+  private static int minCopies(Placement old, List<ShardPlacement> shards) {
+    return shards.stream().allMatch(shard -> shard.inSync().size() >= 2) ? 2 : old.minCopies();
+  }
+
+  private static List<NodeId> prefer(List<NodeId> nodes, Predicate<NodeId> wish) {
+    List<NodeId> preferred = nodes.stream().filter(wish).toList();
+    return preferred.isEmpty() ? nodes : preferred;
+  }
+
+  private SortedMap<NodeId, String> machines(List<NodeId> nodes) {
+    SortedMap<NodeId, String> machines = new TreeMap<>();
+    nodes.forEach(node -> machines.put(node, workers.status(node).machine()));
+    return machines;
+  }
+
+  private SortedMap<NodeId, String> addresses(Placement old) {
+    SortedMap<NodeId, String> addresses = new TreeMap<>(old.addresses());
+    workers.up().forEach(node -> addresses.put(node, workers.status(node).address()));
+    return addresses;
+  }
+
+  private boolean isOnProbation(NodeId node) {
+    return workers.isUp(node) && probation.applies(node, incarnation(node));
+  }
+
+  private long incarnation(NodeId node) {
+    return workers.status(node).incarnation();
+  }
+}

@@ -1,0 +1,99 @@
+package io.tidemark.coordinator.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.ToCoordinator.Holding;
+import io.tidemark.protocol.ToCoordinator.Work;
+import io.tidemark.protocol.ToCoordinator.WorkerStatus;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What a coordinator last heard from each worker. None of it is durable. */
+public final class Workers {
+  /** A node that has been silent for this long is treated as failed. */
+  public static final Duration SILENCE = Duration.ofSeconds(1);
+
+  private final Clock clock;
+  private final SortedMap<NodeId, Heard> heard = new TreeMap<>();
+
+  private record Heard(WorkerStatus status, long atNanos) {}
+
+  public Workers(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Takes a status unless a later one overtook it. */
+  public void accept(NodeId node, WorkerStatus status) {
+    Heard last = heard.get(node);
+    if (last == null
+        || last.status.incarnation() != status.incarnation()
+        || last.status.sequence() < status.sequence()) {
+      heard.put(node, new Heard(status, clock.nanos()));
+    }
+  }
+
+  /** Does not count a stretch in which this coordinator stood still against anyone. */
+  public void excuse(long nanos) {
+    heard.replaceAll(
+        (_, last) -> new Heard(last.status, Math.min(clock.nanos(), last.atNanos + nanos)));
+  }
+
+  public Set<NodeId> known() {
+    return heard.keySet();
+  }
+
+  public WorkerStatus status(NodeId node) {
+    return requireNonNull(heard.get(node)).status;
+  }
+
+  public boolean isHeard(NodeId node) {
+    Heard last = heard.get(node);
+    return last != null && clock.nanos() - last.atNanos < SILENCE.toNanos();
+  }
+
+  public boolean isUp(NodeId node) {
+    return isHeard(node) && status(node).fault() == null;
+  }
+
+  public List<NodeId> up() {
+    return heard.keySet().stream().filter(this::isUp).toList();
+  }
+
+  /** Returns the node's progress in a generation, or null if it has not entered that generation. */
+  public @Nullable Work work(NodeId node, long generation) {
+    Heard last = heard.get(node);
+    return last == null || last.status.work().generation() != generation
+        ? null
+        : last.status.work();
+  }
+
+  /** Returns the shards that the node has shown to hold on disk through an epoch. */
+  public BitSet holding(NodeId node, Placement placement, long epoch) {
+    BitSet shards = new BitSet();
+    if (heard.containsKey(node)) {
+      for (Holding holding : status(node).durable()) {
+        if (placement.survivingEpoch(holding.head()) >= epoch) {
+          shards.or(holding.shards());
+        }
+      }
+    }
+    return shards;
+  }
+
+  /** Returns {@link #holding} as a function that looks each node up once. */
+  public Function<NodeId, BitSet> holdings(Placement placement, long epoch) {
+    Map<NodeId, BitSet> found = new HashMap<>();
+    return node -> found.computeIfAbsent(node, _ -> holding(node, placement, epoch));
+  }
+}

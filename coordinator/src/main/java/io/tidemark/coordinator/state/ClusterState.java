@@ -1,0 +1,216 @@
+package io.tidemark.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.protocol.Command;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.Outcome;
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.Receipts;
+import io.tidemark.protocol.RequestId;
+import io.tidemark.protocol.ToGateway;
+import io.tidemark.runtime.Codec;
+import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that coordinators keep durably. It changes only by {@link #apply}, on leaders and followers
+ * alike.
+ */
+public final class ClusterState {
+  private static final int FORMAT_VERSION = 1;
+
+  private final History history;
+  private final SortedMap<RelationId, String> stoppedSources;
+  private final SortedMap<RelationId, LogRecord.Submitted> builds;
+  private final SortedMap<NodeId, SortedMap<Long, Receipts>> receipts;
+  private LogRecord.Place placed;
+
+  /** A snapshot of the log. */
+  record Image(
+      int formatVersion,
+      History.Image history,
+      LogRecord.Place placed,
+      SortedMap<RelationId, String> stoppedSources,
+      SortedMap<RelationId, LogRecord.Submitted> builds,
+      SortedMap<NodeId, SortedMap<Long, Receipts>> receipts) {}
+
+  /** An outcome to send. */
+  public record Reply(NodeId gateway, ToGateway.Settled message) {}
+
+  private ClusterState(Image image) {
+    if (image.formatVersion() > FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "the coordinators' state has format %d, which needs a later release"
+              .formatted(image.formatVersion()));
+    }
+    history = new History(image.history());
+    placed = image.placed();
+    stoppedSources = image.stoppedSources();
+    builds = image.builds();
+    receipts = image.receipts();
+  }
+
+  public static ClusterState empty() {
+    return new ClusterState(
+        new Image(
+            FORMAT_VERSION,
+            History.Image.EMPTY,
+            new LogRecord.Place(Placement.NONE, 0),
+            new TreeMap<>(),
+            new TreeMap<>(),
+            new TreeMap<>()));
+  }
+
+  public static ClusterState restore(byte[] snapshot) {
+    return new ClusterState(Codec.decode(snapshot, Image.class));
+  }
+
+  public byte[] snapshot() {
+    return Codec.encode(
+        new Image(FORMAT_VERSION, history.image(), placed, stoppedSources, builds, receipts));
+  }
+
+  public History history() {
+    return history;
+  }
+
+  public Placement placement() {
+    return placed.placement();
+  }
+
+  /** Returns the {@code author} of the current placement. */
+  public long placementAuthor() {
+    return placed.author();
+  }
+
+  public @Nullable String whyStopped(RelationId source) {
+    return stoppedSources.get(source);
+  }
+
+  public Receipts receiptsOf(NodeId gateway, RequestId id) {
+    return receipts
+        .getOrDefault(gateway, Collections.emptySortedMap())
+        .getOrDefault(id.client(), Receipts.NONE);
+  }
+
+  /** Applies a committed record, and returns the outcomes that it decided. */
+  public List<Reply> apply(LogRecord record) {
+    List<Reply> replies = new ArrayList<>();
+    switch (record) {
+      case LogRecord.Commit commit -> {
+        if (commit.epoch().stamp().generation() == placement().generation()
+            && commit.predecessor().equals(history.latest().stamp())) {
+          history.commit(commit);
+        }
+      }
+      case LogRecord.Place place -> {
+        Placement next = place.placement();
+        boolean fits =
+            next.generation() == placement().generation()
+                ? place.author() == placed.author()
+                : next.base().equals(history.latest().stamp());
+        if (fits && next.version() == placement().version() + 1) {
+          placed = place;
+        }
+      }
+      case LogRecord.Submitted request -> {
+        if (receiptsOf(request.gateway(), request.id()).isNew(request.id())) {
+          replies.add(settle(request, run(request)));
+          failDroppedBuilds(replies);
+        }
+      }
+      case LogRecord.FinishBuild finish -> finishBuild(finish, replies);
+      case LogRecord.StopSource stop -> stoppedSources.putIfAbsent(stop.source(), stop.reason());
+      case LogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
+    }
+    return replies;
+  }
+
+  private Outcome run(LogRecord.Submitted request) {
+    try {
+      return switch (request.command()) {
+        case Command.Define(var ddl) -> define(request, ddl);
+        case Command.Pin(long epoch) -> {
+          history.pin(epoch);
+          yield done(epoch);
+        }
+        case Command.Release(long epoch) ->
+            done(history.release(epoch) ? history.latest().epoch() + 1 : 0L);
+        case Command.FindPinned(long epoch) -> {
+          CommittedEpoch found = history.pinned(epoch);
+          yield done(new ToGateway.Update(found, List.of(), history.catalogOf(found), null));
+        }
+        case Command.Report _ -> throw new InvariantViolation("a report was logged");
+      };
+    } catch (SqlException e) {
+      return Outcome.Failed.of(e);
+    }
+  }
+
+  private Outcome define(LogRecord.Submitted request, Statement.Ddl ddl) {
+    Catalog before = history.newestCatalog();
+    Catalog after = CatalogChanges.apply(before, ddl);
+    history.define(after);
+    stoppedSources.keySet().removeIf(source -> after.find(source).isEmpty());
+    if (ddl instanceof Statement.PauseSource(String name, boolean paused) && !paused) {
+      stoppedSources.remove(after.find(name).orElseThrow().id());
+    }
+    if (after.nextId() > before.nextId()
+        && after.userRelations().getLast() instanceof Relation.View view) {
+      builds.put(view.id(), request);
+      return new Outcome.Pending();
+    }
+    return done(after.version());
+  }
+
+  private void finishBuild(LogRecord.FinishBuild finish, List<Reply> replies) {
+    LogRecord.Submitted request = builds.remove(finish.view());
+    if (request == null) {
+      return;
+    }
+    Catalog catalog = history.newestCatalog();
+    if (finish.failure() == null) {
+      history.define(CatalogChanges.publish(catalog, (Relation.View) catalog.get(finish.view())));
+      replies.add(settle(request, done(history.newestCatalog().version())));
+    } else {
+      history.define(CatalogChanges.remove(catalog, Set.of(finish.view())));
+      replies.add(settle(request, finish.failure()));
+    }
+  }
+
+  private void failDroppedBuilds(List<Reply> replies) {
+    for (RelationId view : List.copyOf(builds.keySet())) {
+      if (history.newestCatalog().find(view).isEmpty()) {
+        Outcome dropped =
+            new Outcome.Failed(
+                SqlState.QUERY_CANCELED, "the view was dropped while it was being built");
+        replies.add(settle(requireNonNull(builds.remove(view)), dropped));
+      }
+    }
+  }
+
+  private Reply settle(LogRecord.Submitted request, Outcome outcome) {
+    RequestId id = request.id();
+    Receipts updated = receiptsOf(request.gateway(), id).with(id, outcome);
+    receipts.computeIfAbsent(request.gateway(), _ -> new TreeMap<>()).put(id.client(), updated);
+    return new Reply(request.gateway(), new ToGateway.Settled(id, outcome));
+  }
+
+  private static Outcome done(Object result) {
+    return new Outcome.Done(Codec.encode(result));
+  }
+}

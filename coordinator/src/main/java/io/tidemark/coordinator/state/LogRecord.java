@@ -1,0 +1,52 @@
+package io.tidemark.coordinator.state;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.protocol.Command;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.Outcome;
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.RequestId;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.Stamp;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An entry of the commit log. Applying these, in order, is the only way that durable state changes.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface LogRecord {
+  /**
+   * The commit point of an epoch. It is ignored unless it is of the current generation and follows
+   * the latest commit.
+   *
+   * @param floor earlier epochs are given up unless they are pinned or held
+   * @param holds the epochs that each gateway's lease keeps readable
+   */
+  record Commit(
+      Stamp predecessor, CommittedEpoch epoch, long floor, SortedMap<NodeId, List<Long>> holds)
+      implements LogRecord {}
+
+  /**
+   * Replaces the placement, if it has the next version. With a new generation this is a recovery,
+   * and is ignored unless its base is the latest commit.
+   *
+   * @param author tells the leader that wrote it from any other, since only it may drive the
+   *     generation
+   */
+  record Place(Placement placement, long author) implements LogRecord {}
+
+  /** A gateway's command. */
+  record Submitted(NodeId gateway, RequestId id, Command command) implements LogRecord {}
+
+  /** Publishes a view that has caught up, or drops one that cannot. */
+  record FinishBuild(RelationId view, Outcome.@Nullable Failed failure) implements LogRecord {}
+
+  /** Stops a source that cannot go on without skipping or repeating events. */
+  record StopSource(RelationId source, String reason) implements LogRecord {}
+
+  /** Ends a pin whose time is up, unless it was renewed after {@code serial}. */
+  record ExpirePin(long epoch, long serial) implements LogRecord {}
+}
