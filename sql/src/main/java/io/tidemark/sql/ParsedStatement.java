@@ -2,30 +2,35 @@ package io.tidemark.sql;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Statement;
-import io.tidemark.types.SqlException;
+import io.tidemark.sql.bind.Parameters;
+import io.tidemark.sql.bind.statement.StatementBinder;
+import io.tidemark.sql.grammar.SqlParser.StatementContext;
+import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.SqlType;
 import java.util.List;
 
 /** One statement with valid syntax. It is immutable, and may be bound often and on any thread. */
 public final class ParsedStatement {
-  private final String text;
+  private final StatementContext tree;
+  private final String script;
 
-  private ParsedStatement(String text) {
-    this.text = text;
+  private ParsedStatement(StatementContext tree, String script) {
+    this.tree = tree;
+    this.script = script;
   }
 
   /**
    * Parses statements separated by semicolons. Empty statements are left out.
    *
-   * @throws SqlException if any of them has a syntax error or passes a limit
+   * @throws SqlException if any of them has wrong or unsupported syntax, or passes a limit
    */
   public static List<ParsedStatement> parseAll(String sql) {
-    return List.of(new ParsedStatement(sql));
+    return ScriptParser.parse(sql).stream().map(tree -> new ParsedStatement(tree, sql)).toList();
   }
 
   /** Returns the statement as it was written, without its semicolon. */
   public String text() {
-    return text;
+    return ScriptParser.sourceOf(tree, script);
   }
 
   /**
@@ -36,9 +41,8 @@ public final class ParsedStatement {
    * @throws SqlException with PostgreSQL's code if the statement is wrong or not supported
    */
   public BoundStatement bind(Catalog catalog, List<SqlType> declaredTypes) {
-    if (text.isBlank()) {
-      return new BoundStatement(new Statement.Rollback(), declaredTypes);
-    }
-    throw SqlException.unsupported(text);
+    Parameters parameters = new Parameters(declaredTypes);
+    Statement statement = StatementBinder.bind(tree, script, catalog, parameters);
+    return new BoundStatement(statement, parameters.types());
   }
 }

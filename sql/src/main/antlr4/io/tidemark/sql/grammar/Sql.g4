@@ -1,0 +1,258 @@
+// The part of PostgreSQL's grammar that Tidemark runs, and its streaming statements.
+// Tokens come from io.tidemark.sql.syntax.Lexer, which folds words to lower case. The generated
+// lexer is not used. UnsupportedSyntax names the valid PostgreSQL that this grammar leaves out.
+grammar Sql;
+
+tokens { NAME, QUOTED_NAME, STRING, NUMBER, PARAMETER, OPERATOR, STRAY }
+
+script: statement? (';' statement?)* EOF;
+
+statement: query | definition | write | copy | session;
+
+// Definitions
+
+definition
+  : 'create' 'source' ifNotExists? qualifiedName tableElements withOptions?       # createSource
+  | 'create' 'table' ifNotExists? qualifiedName tableElements withOptions?        # createTable
+  | 'create' ('or' replace='replace')? 'materialized' 'view' ifNotExists? qualifiedName
+      nameList? withOptions? 'as' query ('with' 'data')?                          # createView
+  | 'drop' (kind='source' | kind='table' | kind='materialized' 'view') ('if' exists='exists')?
+      qualifiedName (',' qualifiedName)* (cascade='cascade' | 'restrict')?    # drop
+  | 'alter' 'source' qualifiedName (pause='pause' | 'resume')                 # alterSource
+  ;
+
+ifNotExists: 'if' 'not' 'exists';
+tableElements: '(' (tableElement (',' tableElement)*)? ')';
+tableElement: ('constraint' name)? 'primary' 'key' nameList | columnDefinition;
+columnDefinition: name type columnConstraint*;
+columnConstraint: ('constraint' name)? (primaryKey='primary' 'key' | not='not'? 'null');
+withOptions: 'with' '(' option (',' option)* ')';
+option: label ('.' label)* '=' optionValue;
+optionValue: STRING | sign=('-' | '+')? NUMBER | label;
+
+// Writes
+
+write
+  : 'insert' 'into' qualifiedName nameList? (query | 'default' 'values')      # insert
+  | 'update' qualifiedName ('as'? name)?
+      'set' assignment (',' assignment)* ('where' expression)?                # update
+  | 'delete' 'from' qualifiedName ('as'? name)? ('where' expression)?         # delete
+  ;
+
+assignment: name '=' cell;
+
+copy
+  : 'copy' (binary='binary'? qualifiedName nameList? | '(' query ')')
+      direction=('from' | 'to') ('stdin' | 'stdout' | program='program'? STRING)
+      'with'? ('(' copyOption (',' copyOption)* ')' | legacyCopyOption*)
+  ;
+
+copyOption: label (optionValue | star='*' | nameList)?;
+
+legacyCopyOption
+  : key=('binary' | 'csv' | 'header')
+  | key=('delimiter' | 'null' | 'quote' | 'escape' | 'encoding') 'as'? STRING
+  ;
+
+// Sessions
+
+session
+  : ('begin' transactionWord? | 'start' 'transaction') transactionModes?      # begin
+  | ('commit' | 'end') transactionWord?                                       # commit
+  | ('rollback' | 'abort') transactionWord?                                   # rollback
+  | 'set' 'session' 'characteristics' 'as' 'transaction' transactionModes     # setDefaultModes
+  | 'set' 'transaction' transactionModes                                      # setModes
+  | 'set' ('session' | local='local')?
+      (timeZone | variable ('to' | '=')) optionValue (',' optionValue)*       # set
+  | 'reset' (variable | timeZone | all='all')                                 # reset
+  | 'show' (variable | timeZone | all='all' | 'transaction' 'isolation' level='level') # show
+  | 'deallocate' 'prepare'? (name | 'all')                                    # deallocate
+  | 'discard' 'all'                                                           # discard
+  ;
+
+transactionWord: 'work' | 'transaction';
+transactionModes: transactionMode (','? transactionMode)*;
+
+transactionMode
+  : 'isolation' 'level' isolationLevel
+  | 'read' access=('only' | 'write')
+  | 'not'? 'deferrable'
+  ;
+
+isolationLevel: 'serializable' | 'repeatable' 'read' | 'read' ('committed' | 'uncommitted');
+timeZone: 'time' 'zone';
+variable: name ('.' name)*;
+
+// Queries
+
+query: ('with' commonTable (',' commonTable)*)? setExpression orderBy? (limit offset? | offset limit?)?;
+
+commonTable: name nameList? 'as' ('not'? 'materialized')? '(' query ')';
+
+setExpression
+  : select                                                                    # selectTerm
+  | 'values' row (',' row)*                                                   # valuesTerm
+  | 'table' qualifiedName                                                     # tableTerm
+  | '(' query ')'                                                             # nestedTerm
+  | setExpression operator='intersect' (all='all' | 'distinct')? setExpression # setOperation
+  | setExpression operator=('union' | 'except') (all='all' | 'distinct')? setExpression # setOperation
+  ;
+
+row: '(' cell (',' cell)* ')';
+
+// A constant is an expression too. Matching it first keeps the tree of a long INSERT small.
+cell: 'default' | constant | expression;
+
+select
+  : 'select' ('all' | distinct='distinct' ('on' '(' distinctOn=expressions ')')?)?
+      (target (',' target)*)?
+      ('from' from (',' from)*)?
+      ('where' where=expression)?
+      ('group' 'by' groupBy=expressions)?
+      ('having' having=expression)?
+  ;
+
+target: (qualifiedName '.')? '*' | expression ('as' label | bareLabel)?;
+
+from: fromPrimary join*;
+
+join
+  : cross='cross' 'join' fromPrimary
+  | natural='natural' joinKind? 'join' fromPrimary
+  | joinKind? 'join' from ('on' expression | 'using' nameList)
+  ;
+
+joinKind: side='inner' | side=('left' | 'right' | 'full') 'outer'?;
+
+fromPrimary
+  : qualifiedName alias?                                                      # namedTable
+  | '(' query ')' alias?                                                      # derivedTable
+  | '(' from ')' alias?                                                       # nestedJoin
+  | functionName '(' expressions? ')' alias?                                  # tableFunction
+  ;
+
+alias: 'as'? name nameList?;
+orderBy: 'order' 'by' sortKey (',' sortKey)*;
+sortKey: expression ('asc' | descending='desc')? ('nulls' nulls=('first' | 'last'))?;
+
+limit
+  : 'limit' ('all' | expression)
+  | fetch='fetch' ('first' | 'next') primary? ('row' | 'rows') 'only'
+  ;
+
+offset: 'offset' expression ('row' | 'rows')?;
+
+// Expressions, from the loosest binding to the tightest
+
+expressions: expression (',' expression)*;
+expression: conjunction ('or' conjunction)*;
+conjunction: predicate ('and' predicate)*;
+
+predicate
+  : value                                                                     # plain
+  | predicate not='not'? 'between' (symmetric='symmetric' | 'asymmetric')? value 'and' value # between
+  | predicate not='not'? 'in' '(' (query | expressions) ')'                   # in
+  | predicate not='not'? operator=('like' | 'ilike') value ('escape' value)?  # like
+  | predicate comparator predicate                                            # comparison
+  | predicate comparator quantifier=('any' | 'some' | 'all') '(' (query | expression) ')' # quantified
+  | predicate 'is' not='not'? 'distinct' 'from' predicate                     # isDistinct
+  | predicate ('is' not='not'? test=('null' | 'true' | 'false' | 'unknown')
+      | test=('isnull' | 'notnull'))                                          # is
+  | 'not' predicate                                                           # not
+  ;
+
+comparator: '=' | '<>' | '<' | '<=' | '>' | '>=';
+
+value
+  : primary                                                                   # atom
+  | value '::' type                                                           # typecast
+  | operator=('+' | '-') value                                                # prefix
+  | value 'collate' qualifiedName                                             # collate
+  | value 'at' 'time' 'zone' value                                            # atTimeZone
+  | value operator='^' value                                                  # infix
+  | value operator=('*' | '/' | '%') value                                    # infix
+  | value operator=('+' | '-') value                                          # infix
+  | operator=OPERATOR value                                                   # prefix
+  | value operator=OPERATOR value                                             # infix
+  ;
+
+primary
+  : constant                                                                  # literal
+  | primary '[' expression ']'                                                # subscript
+  | 'interval' STRING intervalUnit?                                           # intervalLiteral
+  | typeName STRING                                                           # typedLiteral
+  | '(' query ')'                                                             # scalarSubquery
+  | '(' expressions ')'                                                       # parenthesized
+  | 'exists' '(' query ')'                                                    # exists
+  | 'case' operand=expression? when+ ('else' otherwise=expression)? 'end'     # case
+  | 'cast' '(' expression 'as' type ')'                                       # castCall
+  | 'array' '[' expressions? ']'                                              # array
+  | 'extract' '(' (name | STRING) 'from' expression ')'                       # extract
+  | 'position' '(' value 'in' value ')'                                       # position
+  | 'substring' '(' text=expression
+      ('from' first=expression ('for' count=expression)?
+      | 'for' count=expression ('from' first=expression)?) ')'                # substring
+  | 'trim' '(' side=('both' | 'leading' | 'trailing')?
+      (characters=expression? 'from')? expressions ')'                        # trim
+  | functionName '(' (star='*' | ('all' | distinct='distinct')? expressions orderBy?)? ')'
+      ('filter' '(' 'where' filter=expression ')')? window?                   # call
+  | keyword=('current_date' | 'current_timestamp' | 'localtimestamp' | 'current_user' | 'user'
+      | 'current_role' | 'session_user' | 'current_catalog' | 'current_schema') # sessionValue
+  | qualifiedName                                                             # column
+  ;
+
+constant: STRING | NUMBER | PARAMETER | 'true' | 'false' | 'null';
+when: 'when' expression 'then' expression;
+window: 'over' '(' ('partition' 'by' expressions)? orderBy? ')';
+intervalUnit: 'year' | 'month' | 'day' | 'hour' | 'minute' | 'second';
+
+type: (typeName | ('pg_catalog' '.')? name modifiers?) (dimensions+='[' NUMBER? ']')* array='array'?;
+
+// The types whose names are several words, and those that may come before a string.
+typeName
+  : word='double' 'precision'
+  | word=('character' | 'char') varying='varying'? modifiers?
+  | word=('timestamp' | 'time') modifiers? (zone=('with' | 'without') 'time' 'zone')?
+  | word=('numeric' | 'decimal' | 'varchar') modifiers?
+  | word=NAME
+  ;
+
+modifiers: '(' modifier (',' modifier)* ')';
+modifier: '-'? NUMBER;
+
+// Names
+
+qualifiedName: name ('.' label)*;
+nameList: '(' name (',' name)* ')';
+functionName: qualifiedName | 'left' | 'right' | 'current_schema';
+name: bareLabel | intervalUnit | 'char' | 'character' | 'filter' | 'over' | 'precision' | 'varying' | 'without';
+label: name | reserved;
+
+bareLabel
+  : NAME | QUOTED_NAME | 'abort' | 'alter' | 'at' | 'begin' | 'between' | 'by' | 'cascade'
+  | 'characteristics' | 'commit' | 'committed' | 'copy' | 'csv' | 'data' | 'deallocate' | 'decimal'
+  | 'delete' | 'delimiter' | 'discard' | 'double' | 'drop' | 'encoding' | 'escape' | 'exists'
+  | 'extract' | 'first' | 'header' | 'if' | 'insert' | 'interval' | 'isolation' | 'key' | 'last'
+  | 'level' | 'local' | 'materialized' | 'next' | 'nulls' | 'numeric' | 'partition' | 'pause'
+  | 'pg_catalog' | 'position' | 'prepare' | 'program' | 'quote' | 'read' | 'repeatable' | 'replace'
+  | 'reset' | 'restrict' | 'resume' | 'rollback' | 'row' | 'rows' | 'serializable' | 'session'
+  | 'set' | 'show' | 'source' | 'start' | 'stdin' | 'stdout' | 'substring' | 'time' | 'timestamp'
+  | 'transaction' | 'trim' | 'uncommitted' | 'unknown' | 'update' | 'values' | 'varchar' | 'view'
+  | 'work' | 'write' | 'zone'
+  ;
+
+reserved
+  : 'all' | 'analyse' | 'analyze' | 'and' | 'any' | 'array' | 'as' | 'asc' | 'asymmetric'
+  | 'authorization' | 'binary' | 'both' | 'case' | 'cast' | 'check' | 'collate' | 'collation'
+  | 'column' | 'concurrently' | 'constraint' | 'create' | 'cross' | 'current_catalog'
+  | 'current_date' | 'current_role' | 'current_schema' | 'current_time' | 'current_timestamp'
+  | 'current_user' | 'default' | 'deferrable' | 'desc' | 'distinct' | 'do' | 'else' | 'end'
+  | 'except' | 'false' | 'fetch' | 'for' | 'foreign' | 'freeze' | 'from' | 'full' | 'grant' | 'group'
+  | 'having' | 'ilike' | 'in' | 'initially' | 'inner' | 'intersect' | 'into' | 'is' | 'isnull'
+  | 'join' | 'lateral' | 'leading' | 'left' | 'like' | 'limit' | 'localtime' | 'localtimestamp'
+  | 'natural' | 'not' | 'notnull' | 'null' | 'offset' | 'on' | 'only' | 'or' | 'order' | 'outer'
+  | 'overlaps' | 'placing' | 'primary' | 'references' | 'returning' | 'right' | 'select'
+  | 'session_user' | 'similar' | 'some' | 'symmetric' | 'table' | 'tablesample' | 'then' | 'to'
+  | 'trailing' | 'true' | 'union' | 'unique' | 'user' | 'using' | 'variadic' | 'verbose' | 'when'
+  | 'where' | 'window' | 'with'
+  ;

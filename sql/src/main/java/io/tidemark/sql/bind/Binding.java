@@ -1,0 +1,104 @@
+package io.tidemark.sql.bind;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Relation;
+import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
+import io.tidemark.sql.grammar.SqlParser.QueryContext;
+import io.tidemark.sql.logical.ColumnIds;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.subquery.Subqueries;
+import io.tidemark.sql.syntax.Limits;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The state of binding one statement. */
+public final class Binding {
+  private final Catalog catalog;
+  private final boolean definesView;
+  private final ColumnIds ids = new ColumnIds();
+  private final Subqueries subqueries = new Subqueries(ids);
+  private final Typing typing;
+  private final Map<QueryContext, String> subqueryNames = new HashMap<>();
+  private long expressionNodes;
+  private int tables;
+
+  public Binding(Catalog catalog, Parameters parameters, boolean definesView) {
+    this.catalog = catalog;
+    this.definesView = definesView;
+    this.typing = new Typing(parameters);
+  }
+
+  public boolean definesView() {
+    return definesView;
+  }
+
+  public ColumnIds ids() {
+    return ids;
+  }
+
+  public Subqueries subqueries() {
+    return subqueries;
+  }
+
+  public Typing typing() {
+    return typing;
+  }
+
+  public Relation relation(QualifiedNameContext written) {
+    String name = Names.relation(written);
+    return catalog
+        .find(name)
+        .orElseThrow(() ->
+            name.startsWith("pg_") || name.startsWith("information_schema.")
+                ? SqlException.unsupported("the system catalog " + name)
+                : Errors.of(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist", name));
+  }
+
+  /** Finds a relation whose rows the statement may read. */
+  public Relation readable(QualifiedNameContext written) {
+    Relation relation = relation(written);
+    if (relation instanceof Relation.Source && !definesView) {
+      throw Errors.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "selecting from the source \"%s\" is not supported:"
+              + " create a materialized view over it and query that",
+          relation.name());
+    }
+    if (relation instanceof Relation.Virtual && definesView) {
+      throw SqlException.unsupported(relation.name() + " in a materialized view");
+    }
+    return relation;
+  }
+
+  /** Remembers the name of a scalar subquery's column, which its output column takes. */
+  public void nameSubquery(QueryContext query, String name) {
+    subqueryNames.put(query, name);
+  }
+
+  public String nameOf(QueryContext query) {
+    return requireNonNull(subqueryNames.get(query));
+  }
+
+  /** Accounts for further uses of an expression, which nested shorthands can multiply. */
+  public void countCopies(Expr expr, int copies) {
+    countNodes((long) Exprs.size(expr) * copies);
+  }
+
+  public void countNodes(long nodes) {
+    expressionNodes += nodes;
+    if (expressionNodes > Limits.EXPRESSION_NODES) {
+      throw Limits.tooComplex("it expands to more than " + Limits.EXPRESSION_NODES + " terms");
+    }
+  }
+
+  public void countTable() {
+    if (++tables > Limits.TABLES) {
+      throw Limits.tooComplex("it has more than " + Limits.TABLES + " tables and subqueries");
+    }
+  }
+}

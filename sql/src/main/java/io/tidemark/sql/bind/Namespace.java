@@ -1,0 +1,65 @@
+package io.tidemark.sql.bind;
+
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.types.SqlState;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * What a FROM clause, or a part of one, makes visible.
+ *
+ * @param columns those that a bare name or {@code *} finds
+ */
+public record Namespace(List<Table> tables, List<Output> columns) {
+  public static final Namespace EMPTY = new Namespace(List.of(), List.of());
+
+  /** A name that can qualify columns. The primary key is empty if there is none. */
+  public record Table(String name, List<Output> columns, List<Expr> primaryKey) {}
+
+  public static Namespace of(String name, List<Output> columns, List<Expr> primaryKey) {
+    return new Namespace(List.of(new Table(name, columns, primaryKey)), columns);
+  }
+
+  public Namespace plus(Namespace other) {
+    for (Table table : other.tables) {
+      if (table(table.name()).isPresent()) {
+        throw Errors.of(
+            SqlState.DUPLICATE_ALIAS, "table name \"%s\" specified more than once", table.name());
+      }
+    }
+    return new Namespace(
+        Stream.concat(tables.stream(), other.tables.stream()).toList(),
+        Stream.concat(columns.stream(), other.columns.stream()).toList());
+  }
+
+  public boolean contains(ColumnRef column) {
+    return nameOf(column).isPresent();
+  }
+
+  /** Returns a column's name, with its table's if it has one. */
+  public Optional<String> nameOf(ColumnRef column) {
+    return tables.stream()
+        .flatMap(table -> namesIn(table.columns(), column).map(name -> table.name() + "." + name))
+        .findFirst()
+        .or(() -> namesIn(columns, column).findFirst());
+  }
+
+  private static Stream<String> namesIn(List<Output> outputs, ColumnRef column) {
+    return outputs.stream().filter(output -> output.value().equals(column)).map(Output::name);
+  }
+
+  Optional<Table> table(String name) {
+    return tables.stream().filter(table -> table.name().equals(name)).findFirst();
+  }
+
+  /** Finds the one column with this name. */
+  public static Optional<Output> find(List<Output> columns, String name) {
+    List<Output> found = columns.stream().filter(column -> column.name().equals(name)).toList();
+    if (found.size() > 1) {
+      throw Errors.of(SqlState.AMBIGUOUS_COLUMN, "column reference \"%s\" is ambiguous", name);
+    }
+    return found.stream().findFirst();
+  }
+}

@@ -1,0 +1,112 @@
+package io.tidemark.sql.bind;
+
+import com.google.common.collect.Streams;
+import io.tidemark.expression.CastContext;
+import io.tidemark.expression.Functions;
+import io.tidemark.expression.Signature;
+import io.tidemark.plan.Expr;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.SessionFunctions;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.text.TypeNames;
+import java.util.List;
+
+/** Applies the rules of {@link Functions}, and infers the types of parameters on the way. */
+public final class Typing {
+  private final Parameters parameters;
+
+  Typing(Parameters parameters) {
+    this.parameters = parameters;
+  }
+
+  /** Returns whether a value is a quoted literal, NULL or a parameter that has no type yet. */
+  public static boolean isOpen(Expr value) {
+    return value.type().equals(SqlType.UNKNOWN);
+  }
+
+  /** Reads a constant, and writes it in its type's one form so that equal constants are equal. */
+  public static Expr literal(String text, SqlType type) {
+    return Functions.cast(new Expr.Literal(text, SqlType.UNKNOWN), type, CastContext.IMPLICIT);
+  }
+
+  public Expr parameter(String token) {
+    return parameters.reference(token);
+  }
+
+  public Expr.Call call(String name, Expr... arguments) {
+    return call(name, List.of(arguments));
+  }
+
+  public Expr.Call call(String name, List<Expr> arguments) {
+    List<SqlType> types = Exprs.types(arguments);
+    Signature signature =
+        SessionFunctions.resolve(name, types).orElseGet(() -> Functions.resolve(name, types));
+    List<Expr> converted =
+        Streams.zip(arguments.stream(), signature.parameters().stream(), this::implicit).toList();
+    return new Expr.Call(name, converted, signature.result());
+  }
+
+  /** Gives a value of an open type the type text. */
+  public Expr settle(Expr value) {
+    return isOpen(value) ? implicit(value, SqlType.TEXT) : value;
+  }
+
+  /** Converts the branches of a construct such as CASE or UNION to one type. */
+  public List<Expr> unify(List<Expr> values, String construct) {
+    SqlType common = Functions.commonType(construct, Exprs.types(values));
+    return Exprs.map(values, value -> implicit(value, common));
+  }
+
+  public Expr cast(Expr value, SqlType type) {
+    return convert(value, type, CastContext.EXPLICIT);
+  }
+
+  public Expr condition(Expr value, String construct) {
+    return argument(value, SqlType.BOOLEAN, construct);
+  }
+
+  /** Converts the argument of a construct such as WHERE or LIMIT. */
+  public Expr argument(Expr value, SqlType type, String construct) {
+    if (!Functions.canCast(value.type(), type, CastContext.ASSIGNMENT)) {
+      throw Errors.of(
+          SqlState.DATATYPE_MISMATCH,
+          "argument of %s must be type %s, not type %s",
+          construct,
+          TypeNames.of(type),
+          TypeNames.of(value.type()));
+    }
+    return convert(value, type, CastContext.ASSIGNMENT);
+  }
+
+  public Expr assign(Expr value, Column column) {
+    if (!Functions.canCast(value.type(), column.type(), CastContext.ASSIGNMENT)) {
+      throw Errors.of(
+          SqlState.DATATYPE_MISMATCH,
+          "column \"%s\" is of type %s but expression is of type %s",
+          column.name(),
+          TypeNames.of(column.type()),
+          TypeNames.of(value.type()));
+    }
+    return convert(value, column.type(), CastContext.ASSIGNMENT);
+  }
+
+  public Expr implicit(Expr value, SqlType type) {
+    return convert(value, type, CastContext.IMPLICIT);
+  }
+
+  private Expr convert(Expr value, SqlType type, CastContext context) {
+    Expr typed =
+        value instanceof Expr.Parameter parameter && isOpen(parameter)
+            ? parameters.infer(parameter.index(), withoutModifiers(type))
+            : value;
+    return Functions.cast(typed, type, context);
+  }
+
+  private static SqlType withoutModifiers(SqlType type) {
+    return type.element() == null
+        ? SqlType.of(type.kind())
+        : SqlType.arrayOf(withoutModifiers(type.element()));
+  }
+}

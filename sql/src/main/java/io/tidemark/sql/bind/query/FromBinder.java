@@ -1,0 +1,204 @@
+package io.tidemark.sql.bind.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.plan.Rel.JoinKind;
+import io.tidemark.plan.Relation;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.BoundQuery;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.bind.Namespace;
+import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.Scope;
+import io.tidemark.sql.bind.scalar.Clause;
+import io.tidemark.sql.grammar.SqlParser.AliasContext;
+import io.tidemark.sql.grammar.SqlParser.DerivedTableContext;
+import io.tidemark.sql.grammar.SqlParser.FromContext;
+import io.tidemark.sql.grammar.SqlParser.FromPrimaryContext;
+import io.tidemark.sql.grammar.SqlParser.JoinContext;
+import io.tidemark.sql.grammar.SqlParser.NamedTableContext;
+import io.tidemark.sql.grammar.SqlParser.NestedJoinContext;
+import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
+import io.tidemark.sql.grammar.SqlParser.TableFunctionContext;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.subquery.Subqueries;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a FROM clause. */
+final class FromBinder {
+  private final QueryBinder queries;
+  private final Binding binding;
+  private final Scope scope;
+
+  /** Rows, and the names of their columns. */
+  record Bound(Node node, Namespace names) {}
+
+  FromBinder(QueryBinder queries, Scope scope) {
+    this.queries = queries;
+    this.binding = queries.binding();
+    this.scope = scope;
+  }
+
+  Bound bind(List<FromContext> items) {
+    return items.stream()
+        .map(this::bind)
+        .reduce(FromBinder::cross)
+        .orElse(new Bound(Nodes.ONE_ROW, Namespace.EMPTY));
+  }
+
+  private Bound bind(FromContext from) {
+    Bound bound = bind(from.fromPrimary());
+    for (JoinContext join : from.join()) {
+      bound = join(bound, join.from() != null ? bind(join.from()) : bind(join.fromPrimary()), join);
+      Nodes.checkSize(bound.node());
+    }
+    return bound;
+  }
+
+  private Bound bind(FromPrimaryContext primary) {
+    return switch (primary) {
+      case NamedTableContext table -> named(table.qualifiedName(), table.alias());
+      case DerivedTableContext derived -> {
+        if (derived.alias() == null) {
+          throw Errors.syntax("subquery in FROM must have an alias");
+        }
+        BoundQuery query = queries.bind(derived.query(), scope).materialized(binding);
+        yield aliased(query.node(), query.outputs(), derived.alias());
+      }
+      case NestedJoinContext nested -> {
+        Bound join = bind(nested.from());
+        yield nested.alias() == null
+            ? join
+            : aliased(join.node(), join.names().columns(), nested.alias());
+      }
+      case TableFunctionContext function ->
+          throw SqlException.unsupported(
+              "the function " + function.functionName().getText() + " in FROM");
+      default -> throw Errors.unknownRule(primary);
+    };
+  }
+
+  private static Bound aliased(Node node, List<Output> columns, AliasContext alias) {
+    return new Bound(node, namespace("", alias, columns, List.of()));
+  }
+
+  private static Namespace namespace(
+      String ownName, @Nullable AliasContext alias, List<Output> columns, List<Expr> primaryKey) {
+    String name = alias == null ? ownName : alias.name().getText();
+    List<String> columnNames = Names.of(alias == null ? null : alias.nameList());
+    return Namespace.of(name, Output.renamed(columns, columnNames, name), primaryKey);
+  }
+
+  Bound named(QualifiedNameContext written, @Nullable AliasContext alias) {
+    binding.countTable();
+    String name = Names.parts(written).getLast();
+    Optional<Scope> defining = scope.defining(name).filter(_ -> written.label().isEmpty());
+    if (defining.isPresent()) {
+      BoundQuery query =
+          queries.commonTable(
+              requireNonNull(defining.get().commonTables().get(name)),
+              requireNonNull(defining.get().outer()));
+      return new Bound(query.node(), namespace(name, alias, query.outputs(), List.of()));
+    }
+    Relation relation = binding.readable(written);
+    List<ColumnRef> columns = binding.ids().next(relation.types());
+    List<Expr> primaryKey =
+        relation instanceof Relation.Table table
+            ? table.primaryKey().stream().<Expr>map(columns::get).toList()
+            : List.of();
+    return new Bound(
+        new Node.Scan(relation.id(), columns),
+        namespace(name, alias, Output.of(relation, columns), primaryKey));
+  }
+
+  private static Bound cross(Bound left, Bound right) {
+    Node product = Nodes.cross(left.node(), right.node());
+    Nodes.checkSize(product);
+    return new Bound(product, left.names().plus(right.names()));
+  }
+
+  private Bound join(Bound left, Bound right, JoinContext join) {
+    if (join.cross != null) {
+      return cross(left, right);
+    }
+    String side = join.joinKind() == null ? "inner" : join.joinKind().side.getText();
+    if (join.expression() == null) {
+      List<String> names =
+          join.natural != null ? commonNames(left, right) : Names.of(join.nameList());
+      return using(side, left, right, names);
+    }
+    Namespace names = left.names().plus(right.names());
+    Expr on =
+        queries
+            .expressions(scope.nest(names), Clause.plain("JOIN/ON"))
+            .condition(join.expression());
+    if (!Subqueries.occurIn(on)) {
+      return new Bound(join(side, left, right, List.of(on)), names);
+    }
+    if (!side.equals("inner")) {
+      throw SqlException.unsupported("a subquery in the ON clause of an outer join");
+    }
+    return new Bound(binding.subqueries().over(cross(left, right).node()).where(on), names);
+  }
+
+  private static Node join(String side, Bound left, Bound right, List<Expr> on) {
+    return switch (side) {
+      case "left" -> new Node.Join(JoinKind.LEFT, left.node(), right.node(), on);
+      case "right" -> new Node.Join(JoinKind.LEFT, right.node(), left.node(), on);
+      case "full" -> new Node.Join(JoinKind.FULL, left.node(), right.node(), on);
+      default -> new Node.Join(JoinKind.INNER, left.node(), right.node(), on);
+    };
+  }
+
+  private static List<String> commonNames(Bound left, Bound right) {
+    List<String> rightNames = right.names().columns().stream().map(Output::name).toList();
+    return left.names().columns().stream().map(Output::name).filter(rightNames::contains).toList();
+  }
+
+  /** Each named pair of columns becomes one column, and those come first. */
+  private Bound using(String side, Bound left, Bound right, List<String> names) {
+    List<Expr> on = new ArrayList<>();
+    List<Output> merged = new ArrayList<>();
+    for (String name : names) {
+      List<Expr> pair = List.of(usingColumn(left, name, "left"), usingColumn(right, name, "right"));
+      List<Expr> unified = binding.typing().unify(pair, "JOIN/USING");
+      on.add(binding.typing().call("=", pair));
+      Expr value =
+          switch (side) {
+            case "right" -> unified.getLast();
+            case "full" -> Exprs.coalesce(unified.getFirst(), unified.getLast());
+            default -> unified.getFirst();
+          };
+      merged.add(new Output(name, value));
+    }
+    Names.requireDistinct(names);
+    BoundQuery joined = new BoundQuery(join(side, left, right, on), merged).materialized(binding);
+    Namespace both = left.names().plus(right.names());
+    Stream<Output> others = both.columns().stream().filter(c -> !names.contains(c.name()));
+    return new Bound(
+        joined.node(),
+        new Namespace(both.tables(), Stream.concat(joined.outputs().stream(), others).toList()));
+  }
+
+  private static Expr usingColumn(Bound table, String name, String side) {
+    return Namespace.find(table.names().columns(), name)
+        .orElseThrow(() ->
+            Errors.of(
+                SqlState.UNDEFINED_COLUMN,
+                "column \"%s\" specified in USING clause does not exist in %s table",
+                name,
+                side))
+        .value();
+  }
+}

@@ -1,0 +1,173 @@
+package io.tidemark.sql.bind.query;
+
+import com.google.common.base.Ascii;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.BoundQuery;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.bind.Namespace;
+import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.Scope;
+import io.tidemark.sql.bind.scalar.Clause;
+import io.tidemark.sql.bind.scalar.ExpressionBinder;
+import io.tidemark.sql.grammar.SqlParser.CommonTableContext;
+import io.tidemark.sql.grammar.SqlParser.NestedTermContext;
+import io.tidemark.sql.grammar.SqlParser.QueryContext;
+import io.tidemark.sql.grammar.SqlParser.RowContext;
+import io.tidemark.sql.grammar.SqlParser.SelectTermContext;
+import io.tidemark.sql.grammar.SqlParser.SetExpressionContext;
+import io.tidemark.sql.grammar.SqlParser.SetOperationContext;
+import io.tidemark.sql.grammar.SqlParser.TableTermContext;
+import io.tidemark.sql.grammar.SqlParser.ValuesTermContext;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.subquery.Subqueries;
+import io.tidemark.sql.subquery.SubqueryJoins;
+import io.tidemark.types.SqlState;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Binds a query: WITH, a SELECT or a set operation, ORDER BY and LIMIT. */
+public final class QueryBinder {
+  private final Binding binding;
+
+  public QueryBinder(Binding binding) {
+    this.binding = binding;
+  }
+
+  /** Returns a binder for a clause's expressions, whose subqueries come back here. */
+  public ExpressionBinder expressions(Scope scope, Clause clause) {
+    return new ExpressionBinder(binding, scope, clause, this::bind);
+  }
+
+  public BoundQuery bind(QueryContext query, Scope outer) {
+    return bind(query, outer, new Ordering(null, null, null));
+  }
+
+  /** Clauses after a query in parentheses count as its own, and so can sort by its input. */
+  private BoundQuery bind(QueryContext query, Scope outer, Ordering after) {
+    Scope scope = withCommonTables(query, outer);
+    Ordering ordering = after.plus(query);
+    BoundQuery bound =
+        switch (query.setExpression()) {
+          case NestedTermContext nested -> bind(nested.query(), scope, ordering);
+          case SelectTermContext term ->
+              new SelectBinder(this, term.select(), scope).bind(ordering);
+          default -> ordering.applyTo(bind(query.setExpression(), scope), scope, this);
+        };
+    Nodes.checkSize(bound.node());
+    return bound;
+  }
+
+  private Scope withCommonTables(QueryContext query, Scope outer) {
+    Scope scope = outer;
+    Set<String> names = new HashSet<>();
+    for (CommonTableContext table : query.commonTable()) {
+      String name = table.name().getText();
+      if (!names.add(name)) {
+        throw Errors.of(
+            SqlState.DUPLICATE_ALIAS, "WITH query name \"%s\" specified more than once", name);
+      }
+      // Each use binds it again. This reports the errors of one that is never used.
+      commonTable(table, scope);
+      scope = scope.with(table);
+    }
+    return scope;
+  }
+
+  BoundQuery commonTable(CommonTableContext table, Scope scope) {
+    BoundQuery query = bind(table.query(), scope).materialized(binding);
+    return new BoundQuery(
+        query.node(),
+        Output.renamed(query.outputs(), Names.of(table.nameList()), table.name().getText()));
+  }
+
+  private BoundQuery bind(SetExpressionContext term, Scope scope) {
+    return switch (term) {
+      case SelectTermContext select ->
+          new SelectBinder(this, select.select(), scope).bind(new Ordering(null, null, null));
+      case NestedTermContext nested -> bind(nested.query(), scope);
+      case ValuesTermContext values -> values(values, scope);
+      case TableTermContext table -> {
+        FromBinder.Bound from = new FromBinder(this, scope).named(table.qualifiedName(), null);
+        yield new BoundQuery(from.node(), from.names().columns());
+      }
+      case SetOperationContext operation ->
+          new SetOperations(binding)
+              .combine(
+                  Ascii.toUpperCase(operation.operator.getText()),
+                  operation.all != null,
+                  bind(operation.setExpression(0), scope),
+                  bind(operation.setExpression(1), scope));
+      default -> throw Errors.unknownRule(term);
+    };
+  }
+
+  private BoundQuery values(ValuesTermContext values, Scope scope) {
+    List<List<Expr>> rows =
+        rows(
+            values,
+            scope,
+            () -> {
+              throw Errors.syntax("DEFAULT is not allowed in this context");
+            });
+    List<List<Expr>> columns =
+        transpose(rows).stream().map(cells -> binding.typing().unify(cells, "VALUES")).toList();
+    return table(transpose(columns));
+  }
+
+  /** Binds the cells of VALUES, leaving open types open. */
+  public List<List<Expr>> rows(ValuesTermContext values, Scope scope, Supplier<Expr> forDefault) {
+    ExpressionBinder cells = expressions(scope.nest(Namespace.EMPTY), Clause.plain("VALUES"));
+    List<List<Expr>> rows = new ArrayList<>();
+    for (RowContext row : values.row()) {
+      rows.add(row.cell().stream().map(cell -> cells.bind(cell).orElseGet(forDefault)).toList());
+      if (rows.getLast().size() != rows.getFirst().size()) {
+        throw Errors.syntax("VALUES lists must all be the same length");
+      }
+    }
+    return rows;
+  }
+
+  /** Makes a query of rows with equal types. */
+  public BoundQuery table(List<List<Expr>> rows) {
+    List<ColumnRef> columns = binding.ids().next(Exprs.types(rows.getFirst()));
+    List<Output> outputs =
+        IntStream.range(0, columns.size())
+            .mapToObj(i -> new Output("column" + (i + 1), columns.get(i)))
+            .toList();
+    boolean constant =
+        rows.stream()
+            .flatMap(List::stream)
+            .allMatch(cell -> Exprs.isConstant(cell) && !Subqueries.occurIn(cell));
+    return new BoundQuery(
+        constant
+            ? new Node.Values(rows, columns)
+            : new Node.Union(rows.stream().map(this::computedRow).toList(), columns),
+        outputs);
+  }
+
+  private Node.Branch computedRow(List<Expr> row) {
+    binding.countTable();
+    SubqueryJoins joins = binding.subqueries().over(Nodes.ONE_ROW);
+    List<Expr> values = Exprs.map(row, joins::resolve);
+    return new Node.Branch(joins.node(), values);
+  }
+
+  private static List<List<Expr>> transpose(List<List<Expr>> rows) {
+    return IntStream.range(0, rows.getFirst().size())
+        .mapToObj(i -> rows.stream().map(row -> row.get(i)).toList())
+        .toList();
+  }
+
+  Binding binding() {
+    return binding;
+  }
+}

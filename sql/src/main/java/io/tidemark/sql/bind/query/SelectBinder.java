@@ -1,0 +1,232 @@
+package io.tidemark.sql.bind.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.plan.Rel;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.BoundQuery;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.bind.Namespace;
+import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.Scope;
+import io.tidemark.sql.bind.scalar.Aggregates;
+import io.tidemark.sql.bind.scalar.Clause;
+import io.tidemark.sql.bind.scalar.ExpressionBinder;
+import io.tidemark.sql.bind.scalar.OutputNames;
+import io.tidemark.sql.bind.scalar.SortItem;
+import io.tidemark.sql.bind.scalar.Windows;
+import io.tidemark.sql.grammar.SqlParser.ExpressionContext;
+import io.tidemark.sql.grammar.SqlParser.ExpressionsContext;
+import io.tidemark.sql.grammar.SqlParser.SelectContext;
+import io.tidemark.sql.grammar.SqlParser.TargetContext;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.Extension;
+import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.subquery.Subqueries;
+import io.tidemark.sql.subquery.SubqueryJoins;
+import io.tidemark.sql.syntax.Limits;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/** Binds one SELECT. Its clauses are all bound first, and then planned in the order they apply. */
+final class SelectBinder {
+  private final QueryBinder queries;
+  private final Binding binding;
+  private final SelectContext select;
+  private final Scope outer;
+  private final Aggregates aggregates;
+  private final Windows windows;
+
+  /** The rows so far. */
+  private Node node = Nodes.ONE_ROW;
+
+  /** What each bound expression has become over {@link #node}. */
+  private final Map<Expr, Expr> current = new LinkedHashMap<>();
+
+  SelectBinder(QueryBinder queries, SelectContext select, Scope outer) {
+    this.queries = queries;
+    this.binding = queries.binding();
+    this.select = select;
+    this.outer = outer;
+    this.aggregates = new Aggregates(binding);
+    this.windows = new Windows(binding.ids());
+  }
+
+  BoundQuery bind(Ordering ordering) {
+    binding.countTable();
+    FromBinder.Bound from = new FromBinder(queries, outer).bind(select.from());
+    Scope scope = outer.nest(from.names());
+    ExpressionBinder expressions =
+        queries.expressions(scope, new Clause("SELECT", aggregates, windows));
+    List<Output> outputs = targets(scope, expressions);
+    node = from.node();
+    if (select.where != null) {
+      filter(expressions.in(Clause.plain("WHERE")).condition(select.where));
+    }
+    Expr having =
+        select.having == null
+            ? Exprs.TRUE
+            : expressions.in(new Clause("HAVING", aggregates, null)).condition(select.having);
+    TargetList targets = new TargetList(outputs, expressions, binding.typing());
+    List<SortItem> order = ordering.items(key -> targets.sortValue(key, "ORDER BY"));
+    List<Expr> groupBy = each(select.groupBy, key -> targets.groupValue(key, from.names()));
+    List<Expr> distinctOn = each(select.distinctOn, key -> targets.sortValue(key, "DISTINCT ON"));
+
+    track(Output.values(outputs));
+    track(SortItem.values(order));
+    track(distinctOn);
+    windows.places().keySet().forEach(window -> track(window.values()));
+    if (!groupBy.isEmpty() || select.having != null || !aggregates.results().isEmpty()) {
+      group(from.names(), groupBy, having);
+    }
+    joinSubqueries();
+    windows.places().forEach(this::rank);
+    if (!distinctOn.isEmpty()) {
+      keepFirstOfEach(distinctOn, order);
+    } else if (select.distinct != null) {
+      distinct(Output.values(outputs), order);
+    }
+    materialize(SortItem.values(order));
+    return new BoundQuery(
+        ordering.sort(node, SortItem.order(order, this::columnOf), outer, queries),
+        Output.withValues(outputs, Exprs.map(Output.values(outputs), this::valueOf)));
+  }
+
+  private List<Output> targets(Scope scope, ExpressionBinder expressions) {
+    List<Output> outputs = new ArrayList<>();
+    for (TargetContext target : select.target()) {
+      if (target.expression() != null) {
+        Expr value = expressions.bind(target.expression());
+        ParserRuleContext alias = target.label() != null ? target.label() : target.bareLabel();
+        String name =
+            alias != null ? alias.getText() : OutputNames.of(target.expression(), binding);
+        outputs.add(new Output(name, value));
+      } else if (target.qualifiedName() != null) {
+        outputs.addAll(scope.table(Names.parts(target.qualifiedName())).columns());
+      } else if (select.from().isEmpty()) {
+        throw Errors.syntax("SELECT * with no tables specified is not valid");
+      } else {
+        outputs.addAll(scope.names().columns());
+      }
+      if (outputs.size() > Limits.COLUMNS) {
+        throw Limits.tooLarge(Limits.COLUMNS, "columns");
+      }
+    }
+    return outputs;
+  }
+
+  private static List<Expr> each(
+      @Nullable ExpressionsContext list, Function<ExpressionContext, Expr> bind) {
+    return list == null ? List.of() : list.expression().stream().map(bind).toList();
+  }
+
+  private void filter(Expr condition) {
+    node = binding.subqueries().over(node).where(condition);
+  }
+
+  private void group(Namespace names, List<Expr> groupBy, Expr having) {
+    Set<ColumnRef> read = Exprs.columns(groupBy);
+    if (!Collections.disjoint(read, aggregates.results().values())) {
+      throw Errors.of(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
+    }
+    if (!Collections.disjoint(read, windows.places().values())) {
+      throw Errors.of(SqlState.WINDOWING_ERROR, "window functions are not allowed in GROUP BY");
+    }
+    List<Expr> readers = Exprs.concat(current.keySet(), List.of(having));
+    Grouping grouping =
+        new Grouping(binding, new FromBinder.Bound(node, names), groupBy, aggregates, readers);
+    current.replaceAll((_, value) -> grouping.rewrite(value));
+    node = grouping.node();
+    filter(grouping.rewrite(having));
+  }
+
+  private void joinSubqueries() {
+    for (Expr value : current.values()) {
+      if (Subqueries.occurInWith(value, windows.places().values())) {
+        throw SqlException.unsupported("a window function as the operand of IN or ANY (subquery)");
+      }
+    }
+    SubqueryJoins joins = binding.subqueries().over(node);
+    current.replaceAll((_, value) -> joins.resolve(value));
+    node = joins.node();
+  }
+
+  private void rank(Windows.Window window, ColumnRef place) {
+    rank(window, Node.Rank.UNBOUNDED, place);
+  }
+
+  private void rank(Windows.Window window, long last, ColumnRef place) {
+    materialize(window.values());
+    node =
+        new Node.Rank(
+            node,
+            window.partition().stream().map(this::columnOf).distinct().toList(),
+            SortItem.order(window.order(), this::columnOf),
+            window.ranking(),
+            0,
+            last,
+            place);
+    Nodes.checkSize(node);
+  }
+
+  private void keepFirstOfEach(List<Expr> distinctOn, List<SortItem> order) {
+    List<Expr> sorted = SortItem.values(order).stream().distinct().toList();
+    Set<Expr> keys = Set.copyOf(distinctOn);
+    if (!keys.containsAll(sorted.subList(0, Math.min(sorted.size(), keys.size())))) {
+      throw Errors.of(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+    }
+    List<SortItem> within = order.stream().filter(item -> !keys.contains(item.value())).toList();
+    rank(
+        new Windows.Window(Rel.Ranking.ROW_NUMBER, distinctOn, within),
+        1,
+        binding.ids().next(SqlType.BIGINT));
+  }
+
+  private void distinct(List<Expr> outputs, List<SortItem> order) {
+    List<Expr> settled = Exprs.map(outputs, binding.typing()::settle);
+    if (!settled.containsAll(SortItem.values(order))) {
+      throw Errors.of(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+    }
+    materialize(Exprs.concat(outputs, SortItem.values(order)));
+    node = Nodes.distinct(node, outputs.stream().map(this::columnOf).toList());
+  }
+
+  private void track(List<Expr> values) {
+    values.forEach(value -> current.put(value, value));
+  }
+
+  /** Makes these values columns of the rows, for {@link #columnOf}. */
+  private void materialize(List<Expr> values) {
+    Extension extension = new Extension(node, binding.ids());
+    for (Expr value : values) {
+      current.put(value, extension.columnFor(binding.typing().settle(valueOf(value))));
+    }
+    node = extension.node();
+  }
+
+  private Expr valueOf(Expr bound) {
+    return requireNonNull(current.get(bound));
+  }
+
+  private ColumnRef columnOf(Expr bound) {
+    return (ColumnRef) valueOf(bound);
+  }
+}

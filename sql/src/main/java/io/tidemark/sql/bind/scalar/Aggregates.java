@@ -1,0 +1,109 @@
+package io.tidemark.sql.bind.scalar;
+
+import com.google.common.base.Ascii;
+import io.tidemark.expression.Functions;
+import io.tidemark.expression.Signature;
+import io.tidemark.plan.AggregateCall.Function;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Typing;
+import io.tidemark.sql.logical.Node;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.text.TypeNames;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The aggregate calls of one SELECT, in terms of count, sum, min and max. */
+public final class Aggregates {
+  static final Set<String> NAMES =
+      Set.of("count", "sum", "min", "max", "avg", "bool_and", "bool_or", "every");
+
+  private final Binding binding;
+  private final Map<Node.Aggregation, ColumnRef> results = new LinkedHashMap<>();
+
+  public Aggregates(Binding binding) {
+    this.binding = binding;
+  }
+
+  /** Returns each distinct aggregate and the column that stands for it. */
+  public Map<Node.Aggregation, ColumnRef> results() {
+    return Collections.unmodifiableMap(results);
+  }
+
+  Expr countRows(@Nullable Expr filter) {
+    return add(new Node.Aggregation(Function.COUNT, null, false, filter), SqlType.BIGINT);
+  }
+
+  Expr call(String name, List<Expr> arguments, boolean distinct, @Nullable Expr filter) {
+    if (arguments.size() != 1) {
+      throw undefined(name, arguments);
+    }
+    Expr given = arguments.getFirst();
+    Call call = new Call(distinct, filter);
+    return switch (name) {
+      case "avg" -> average(call, given);
+      case "bool_and", "every" -> logical(call, Function.MIN, name, given);
+      case "bool_or" -> logical(call, Function.MAX, name, given);
+      default -> call.of(Function.valueOf(Ascii.toUpperCase(name)), given);
+    };
+  }
+
+  private Expr average(Call call, Expr given) {
+    Typing typing = binding.typing();
+    SqlType type = Functions.aggregate("avg", given.type()).result();
+    Expr value = type.equals(SqlType.DOUBLE) ? typing.cast(given, type) : given;
+    // No rows give a NULL sum, so the count of 0 is never divided by.
+    return typing.call(
+        "/", typing.cast(call.of(Function.SUM, value), type), call.of(Function.COUNT, value));
+  }
+
+  private Expr logical(Call call, Function function, String name, Expr given) {
+    if (!Typing.isOpen(given) && !given.type().equals(SqlType.BOOLEAN)) {
+      throw undefined(name, List.of(given));
+    }
+    Typing typing = binding.typing();
+    Expr bit = typing.cast(typing.cast(given, SqlType.BOOLEAN), SqlType.INTEGER);
+    return typing.cast(call.of(function, bit), SqlType.BOOLEAN);
+  }
+
+  private static SqlException undefined(String name, List<Expr> arguments) {
+    return Errors.of(
+        SqlState.UNDEFINED_FUNCTION,
+        "function %s(%s) does not exist",
+        name,
+        arguments.stream().map(a -> TypeNames.of(a.type())).collect(Collectors.joining(", ")));
+  }
+
+  private Expr add(Node.Aggregation aggregation, SqlType type) {
+    return results.computeIfAbsent(aggregation, _ -> binding.ids().next(type));
+  }
+
+  /** The DISTINCT and FILTER of one written call, which apply to each of its parts. */
+  private final class Call {
+    private final boolean distinct;
+    private final @Nullable Expr filter;
+
+    Call(boolean distinct, @Nullable Expr filter) {
+      this.distinct = distinct;
+      this.filter = filter;
+    }
+
+    Expr of(Function function, Expr given) {
+      Signature signature = Functions.aggregate(Ascii.toLowerCase(function.name()), given.type());
+      Expr argument = binding.typing().implicit(given, signature.parameters().getFirst());
+      boolean matters = function == Function.COUNT || function == Function.SUM;
+      return add(
+          new Node.Aggregation(function, argument, distinct && matters, filter),
+          signature.result());
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package io.tidemark.sql.bind.scalar;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.plan.Rel;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.bind.Typing;
+import io.tidemark.sql.grammar.SqlParser.CallContext;
+import io.tidemark.sql.grammar.SqlParser.ExtractContext;
+import io.tidemark.sql.grammar.SqlParser.FunctionNameContext;
+import io.tidemark.sql.grammar.SqlParser.PositionContext;
+import io.tidemark.sql.grammar.SqlParser.PrimaryContext;
+import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
+import io.tidemark.sql.grammar.SqlParser.SessionValueContext;
+import io.tidemark.sql.grammar.SqlParser.SubstringContext;
+import io.tidemark.sql.grammar.SqlParser.TrimContext;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.SessionFunctions;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.text.TypeNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds function calls, those with a syntax of their own too. */
+final class CallBinder {
+  private static final Set<String> OTHER_POSTGRES_AGGREGATES =
+      Set.copyOf(
+          Splitter.on(' ')
+              .splitToList(
+                  """
+                  array_agg bit_and bit_or bit_xor corr covar_pop covar_samp json_agg \
+                  json_object_agg jsonb_agg jsonb_object_agg stddev stddev_pop stddev_samp \
+                  string_agg var_pop var_samp variance\
+                  """));
+
+  private final ExpressionBinder expressions;
+  private final Typing typing;
+
+  CallBinder(ExpressionBinder expressions) {
+    this.expressions = expressions;
+    this.typing = expressions.binding().typing();
+  }
+
+  Expr bind(PrimaryContext primary) {
+    return switch (primary) {
+      case CallContext call -> call(call);
+      case SessionValueContext value -> sessionValue(value.keyword.getText());
+      case ExtractContext extract ->
+          typing.call(
+              "extract",
+              ExpressionBinder.quoted(extract.getChild(2).getText()),
+              expressions.bind(extract.expression()));
+      case PositionContext position ->
+          typing.call(
+              "position", expressions.bind(position.value(0)), expressions.bind(position.value(1)));
+      case SubstringContext substring -> substring(substring);
+      case TrimContext trim -> trim(trim);
+      default -> throw Errors.unknownRule(primary);
+    };
+  }
+
+  static String nameOf(FunctionNameContext name) {
+    return name.qualifiedName() == null
+        ? name.getText()
+        : Names.parts(name.qualifiedName()).getLast();
+  }
+
+  static String nameOf(TrimContext trim) {
+    return switch (trim.side == null ? "both" : trim.side.getText()) {
+      case "leading" -> "ltrim";
+      case "trailing" -> "rtrim";
+      default -> "btrim";
+    };
+  }
+
+  private Expr call(CallContext call) {
+    String name = nameOf(call.functionName());
+    checkSchema(call.functionName().qualifiedName());
+    if (call.window() != null) {
+      return window(name, call);
+    }
+    if (Aggregates.NAMES.contains(name)) {
+      return aggregate(name, call);
+    }
+    if (OTHER_POSTGRES_AGGREGATES.contains(name)) {
+      throw SqlException.unsupported("the aggregate " + name);
+    }
+    if (Set.of("row", "rollup", "cube", "grouping").contains(name)) {
+      throw SqlException.unsupported(Ascii.toUpperCase(name));
+    }
+    if (Windows.RANKINGS.containsKey(name)) {
+      throw Errors.of(
+          SqlState.WRONG_OBJECT_TYPE, "window function %s requires an OVER clause", name);
+    }
+    refuseAggregateSyntax(name, call);
+    return function(name, expressions.bind(call.expressions()));
+  }
+
+  private static void checkSchema(@Nullable QualifiedNameContext name) {
+    if (name != null && !name.label().isEmpty()) {
+      if (name.label().size() > 1 || !name.name().getText().equals("pg_catalog")) {
+        throw Errors.of(SqlState.UNDEFINED_FUNCTION, "function %s does not exist", name.getText());
+      }
+    }
+  }
+
+  private static void refuseAggregateSyntax(String name, CallContext call) {
+    if (call.star != null
+        || call.distinct != null
+        || call.filter != null
+        || call.orderBy() != null) {
+      throw Errors.of(
+          SqlState.WRONG_OBJECT_TYPE,
+          "*, DISTINCT, ORDER BY or FILTER specified, but %s is not an aggregate function",
+          name);
+    }
+  }
+
+  private Expr function(String name, List<Expr> arguments) {
+    Optional<SqlType> type = TypeNames.find(name);
+    if (type.isPresent() && arguments.size() == 1) {
+      return typing.cast(arguments.getFirst(), type.get());
+    }
+    Expr call = typing.call(name, arguments);
+    if (expressions.binding().definesView() && !SessionFunctions.isImmutable(name)) {
+      throw SqlException.unsupported(name + "() in a materialized view");
+    }
+    return call;
+  }
+
+  private Expr sessionValue(String keyword) {
+    return switch (keyword) {
+      case "current_date" -> typing.cast(function("now", List.of()), SqlType.DATE);
+      case "localtimestamp" -> typing.cast(function("now", List.of()), SqlType.TIMESTAMP);
+      case "current_catalog" -> function("current_database", List.of());
+      case "user", "current_role", "session_user" -> function("current_user", List.of());
+      default -> function(keyword, List.of());
+    };
+  }
+
+  private Expr substring(SubstringContext substring) {
+    List<Expr> arguments = new ArrayList<>();
+    arguments.add(expressions.bind(substring.text));
+    arguments.add(
+        substring.first == null
+            ? new Expr.Literal("1", SqlType.INTEGER)
+            : expressions.bind(substring.first));
+    if (substring.count != null) {
+      arguments.add(expressions.bind(substring.count));
+    }
+    return typing.call("substring", arguments);
+  }
+
+  private Expr trim(TrimContext trim) {
+    List<Expr> arguments = new ArrayList<>(expressions.bind(trim.expressions()));
+    if (trim.characters != null) {
+      arguments.add(expressions.bind(trim.characters));
+    }
+    return typing.call(nameOf(trim), arguments);
+  }
+
+  private Expr aggregate(String name, CallContext call) {
+    if (call.orderBy() != null) {
+      throw SqlException.unsupported("ORDER BY in an aggregate call");
+    }
+    ExpressionBinder inner = expressions.in(Clause.plain("the arguments of an aggregate"));
+    List<Expr> arguments = inner.bind(call.expressions());
+    Expr filter =
+        call.filter == null ? null : inner.in(Clause.plain("FILTER")).condition(call.filter);
+    Set<ColumnRef> read =
+        Exprs.columns(Exprs.concat(arguments, Stream.ofNullable(filter).toList()));
+    if (!read.isEmpty() && read.stream().noneMatch(expressions.scope().names()::contains)) {
+      throw SqlException.unsupported("an aggregate of only an outer query's columns");
+    }
+    Aggregates aggregates = expressions.clause().requireAggregates();
+    return call.star != null && name.equals("count")
+        ? aggregates.countRows(filter)
+        : aggregates.call(name, arguments, call.distinct != null, filter);
+  }
+
+  private Expr window(String name, CallContext call) {
+    Rel.Ranking ranking = Windows.RANKINGS.get(name);
+    if (ranking == null || call.expressions() != null) {
+      throw SqlException.unsupported("the window function " + name);
+    }
+    refuseAggregateSyntax(name, call);
+    Clause clause = expressions.clause();
+    Windows windows = clause.requireWindows();
+    ExpressionBinder inner =
+        expressions.in(new Clause("window definitions", clause.aggregates(), null));
+    List<Expr> partition = Exprs.map(inner.bind(call.window().expressions()), typing::settle);
+    List<SortItem> order =
+        SortItem.of(call.window().orderBy(), key -> typing.settle(inner.bind(key)));
+    return windows.add(new Windows.Window(ranking, partition, order));
+  }
+}

@@ -1,0 +1,5 @@
+/** Binds expressions. */
+@NullMarked
+package io.tidemark.sql.bind.scalar;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,70 @@
+package io.tidemark.sql.bind.statement;
+
+import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.BoundQuery;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.grammar.SqlParser.CopyContext;
+import io.tidemark.sql.grammar.SqlParser.CopyOptionContext;
+import io.tidemark.sql.grammar.SqlParser.LegacyCopyOptionContext;
+import io.tidemark.sql.logical.Node;
+import io.tidemark.types.SqlException;
+import java.util.List;
+import java.util.Map;
+
+/** Binds COPY. The older forms of options get the names and values of the newer. */
+final class CopyBinder {
+  private CopyBinder() {}
+
+  static Statement bind(CopyContext copy, Binding binding) {
+    if (copy.STRING() != null) {
+      throw SqlException.unsupported("COPY with a file or program on the server");
+    }
+    Map<String, String> options = options(copy);
+    boolean reads = copy.direction.getText().equals("to");
+    if (copy.query() != null) {
+      if (!reads) {
+        throw Errors.syntax("syntax error at or near \"FROM\"");
+      }
+      return new Statement.CopyOut(StatementBinder.query(copy.query(), binding), options);
+    }
+    if (reads) {
+      Relation relation = binding.readable(copy.qualifiedName());
+      List<ColumnRef> columns = binding.ids().next(relation.types());
+      List<Output> all = Output.of(relation, columns);
+      List<Output> outputs =
+          Names.positions(relation, copy.nameList()).stream().map(all::get).toList();
+      BoundQuery query = new BoundQuery(new Node.Scan(relation.id(), columns), outputs);
+      return new Statement.CopyOut(StatementBinder.planned(query), options);
+    }
+    Relation.Table table = WriteBinder.table(copy.qualifiedName(), binding);
+    return new Statement.CopyIn(table.id(), Names.positions(table, copy.nameList()), options);
+  }
+
+  private static Map<String, String> options(CopyContext copy) {
+    Options options = new Options();
+    if (copy.binary != null) {
+      options.add("format", "binary");
+    }
+    for (CopyOptionContext option : copy.copyOption()) {
+      String name = option.label().getText();
+      if (option.star != null || option.nameList() != null) {
+        throw SqlException.unsupported("the COPY option " + name);
+      }
+      options.add(name, option.optionValue() == null ? "true" : option.optionValue().getText());
+    }
+    for (LegacyCopyOptionContext option : copy.legacyCopyOption()) {
+      String key = option.key.getText();
+      switch (key) {
+        case "csv", "binary" -> options.add("format", key);
+        case "header" -> options.add(key, "true");
+        default -> options.add(key, option.STRING().getText());
+      }
+    }
+    return options.toMap();
+  }
+}

@@ -1,0 +1,105 @@
+package io.tidemark.sql.bind.statement;
+
+import com.google.common.base.Ascii;
+import io.tidemark.plan.Statement;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.grammar.SqlParser.BeginContext;
+import io.tidemark.sql.grammar.SqlParser.CommitContext;
+import io.tidemark.sql.grammar.SqlParser.DeallocateContext;
+import io.tidemark.sql.grammar.SqlParser.DiscardContext;
+import io.tidemark.sql.grammar.SqlParser.OptionValueContext;
+import io.tidemark.sql.grammar.SqlParser.ResetContext;
+import io.tidemark.sql.grammar.SqlParser.RollbackContext;
+import io.tidemark.sql.grammar.SqlParser.SessionContext;
+import io.tidemark.sql.grammar.SqlParser.SetContext;
+import io.tidemark.sql.grammar.SqlParser.SetDefaultModesContext;
+import io.tidemark.sql.grammar.SqlParser.SetModesContext;
+import io.tidemark.sql.grammar.SqlParser.ShowContext;
+import io.tidemark.sql.grammar.SqlParser.TransactionModesContext;
+import io.tidemark.sql.grammar.SqlParser.VariableContext;
+import io.tidemark.types.SqlException;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the statements that control a session and its transactions. */
+final class SessionBinder {
+  private SessionBinder() {}
+
+  static Statement bind(SessionContext session) {
+    return switch (session) {
+      case BeginContext begin -> new Statement.Begin(isReadOnly(begin.transactionModes()));
+      case CommitContext _ -> new Statement.Commit();
+      case RollbackContext _ -> new Statement.Rollback();
+      case SetModesContext set -> setModes(set.transactionModes(), "", true);
+      case SetDefaultModesContext set -> setModes(set.transactionModes(), "default_", false);
+      case SetContext set ->
+          new Statement.SetVariable(nameOf(set.variable()), valueOf(set), set.local != null);
+      case ResetContext reset ->
+          new Statement.SetVariable(
+              reset.all != null ? "all" : nameOf(reset.variable()), null, false);
+      case ShowContext show when show.level != null -> new Statement.Show("transaction_isolation");
+      case ShowContext show ->
+          new Statement.Show(show.all != null ? "all" : nameOf(show.variable()));
+      case DeallocateContext deallocate ->
+          new Statement.Deallocate(deallocate.name() == null ? null : deallocate.name().getText());
+      case DiscardContext _ -> new Statement.DiscardAll();
+      default -> throw Errors.unknownRule(session);
+    };
+  }
+
+  /** No variable stands for TIME ZONE. */
+  private static String nameOf(@Nullable VariableContext variable) {
+    return variable == null ? "timezone" : Ascii.toLowerCase(variable.getText());
+  }
+
+  private static @Nullable String valueOf(SetContext set) {
+    OptionValueContext first = set.optionValue(0);
+    String word = first.label() == null ? "" : first.getText();
+    if (word.equals("default") || (word.equals("local") && set.timeZone() != null)) {
+      return null;
+    }
+    return set.optionValue().stream()
+        .map(OptionValueContext::getText)
+        .collect(Collectors.joining(", "));
+  }
+
+  /**
+   * A transaction reads one epoch, which meets every level up to REPEATABLE READ. One that only
+   * reads is serializable too, but two that write can each miss the other's change.
+   */
+  private static boolean isReadOnly(@Nullable TransactionModesContext modes) {
+    boolean readOnly = modes != null && access(modes).orElse("write").equals("only");
+    if (modes != null && !readOnly && isolation(modes).orElse("").equals("serializable")) {
+      throw SqlException.unsupported("SERIALIZABLE in a transaction that is not READ ONLY");
+    }
+    return readOnly;
+  }
+
+  private static Statement setModes(TransactionModesContext modes, String prefix, boolean local) {
+    boolean readOnly = isReadOnly(modes);
+    if (access(modes).isPresent()) {
+      return new Statement.SetVariable(
+          prefix + "transaction_read_only", readOnly ? "on" : "off", local);
+    }
+    return new Statement.SetVariable(
+        prefix + "transaction_isolation", isolation(modes).orElse(null), local);
+  }
+
+  private static Optional<String> access(TransactionModesContext modes) {
+    return modes.transactionMode().stream()
+        .flatMap(mode -> Stream.ofNullable(mode.access))
+        .map(Token::getText)
+        .reduce((_, last) -> last);
+  }
+
+  private static Optional<String> isolation(TransactionModesContext modes) {
+    return modes.transactionMode().stream()
+        .flatMap(mode -> Stream.ofNullable(mode.isolationLevel()))
+        .map(level -> level.children.stream().map(word -> word.getText()))
+        .map(words -> words.collect(Collectors.joining(" ")))
+        .reduce((_, last) -> last);
+  }
+}

@@ -1,0 +1,48 @@
+package io.tidemark.sql.bind.statement;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Statement;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.BoundQuery;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Parameters;
+import io.tidemark.sql.bind.Scope;
+import io.tidemark.sql.bind.query.QueryBinder;
+import io.tidemark.sql.grammar.SqlParser.CopyContext;
+import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
+import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
+import io.tidemark.sql.grammar.SqlParser.QueryContext;
+import io.tidemark.sql.grammar.SqlParser.SessionContext;
+import io.tidemark.sql.grammar.SqlParser.StatementContext;
+import io.tidemark.sql.grammar.SqlParser.WriteContext;
+import io.tidemark.sql.optimize.Optimizer;
+import org.antlr.v4.runtime.ParserRuleContext;
+
+/** Binds any statement. */
+public final class StatementBinder {
+  private StatementBinder() {}
+
+  /** {@code script} is the text that the statement was parsed from. */
+  public static Statement bind(
+      StatementContext statement, String script, Catalog catalog, Parameters parameters) {
+    ParserRuleContext rule = statement.getChild(ParserRuleContext.class, 0);
+    Binding binding = new Binding(catalog, parameters, rule instanceof CreateViewContext);
+    return switch (rule) {
+      case QueryContext query -> query(query, binding);
+      case DefinitionContext definition -> DefinitionBinder.bind(definition, script, binding);
+      case WriteContext write -> new WriteBinder(binding).bind(write);
+      case CopyContext copy -> CopyBinder.bind(copy, binding);
+      case SessionContext session -> SessionBinder.bind(session);
+      default -> throw Errors.unknownRule(rule);
+    };
+  }
+
+  static Statement.Query query(QueryContext query, Binding binding) {
+    return planned(new QueryBinder(binding).bind(query, Scope.ROOT).settled(binding.typing()));
+  }
+
+  static Statement.Query planned(BoundQuery query) {
+    return new Statement.Query(
+        Optimizer.optimize(query.node(), query.values()), query.description());
+  }
+}

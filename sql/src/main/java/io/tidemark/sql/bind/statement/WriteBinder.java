@@ -1,0 +1,154 @@
+package io.tidemark.sql.bind.statement;
+
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.BoundQuery;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.bind.Namespace;
+import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.Scope;
+import io.tidemark.sql.bind.query.QueryBinder;
+import io.tidemark.sql.bind.scalar.Clause;
+import io.tidemark.sql.bind.scalar.ExpressionBinder;
+import io.tidemark.sql.grammar.SqlParser.AssignmentContext;
+import io.tidemark.sql.grammar.SqlParser.DeleteContext;
+import io.tidemark.sql.grammar.SqlParser.ExpressionContext;
+import io.tidemark.sql.grammar.SqlParser.InsertContext;
+import io.tidemark.sql.grammar.SqlParser.NameContext;
+import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
+import io.tidemark.sql.grammar.SqlParser.QueryContext;
+import io.tidemark.sql.grammar.SqlParser.UpdateContext;
+import io.tidemark.sql.grammar.SqlParser.ValuesTermContext;
+import io.tidemark.sql.grammar.SqlParser.WriteContext;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.optimize.ConstantFolding;
+import io.tidemark.sql.optimize.Optimizer;
+import io.tidemark.sql.subquery.Subqueries;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Binds INSERT, UPDATE and DELETE. No column has a default, so DEFAULT is NULL. */
+final class WriteBinder {
+  private static final Expr DEFAULT = Exprs.nullOf(SqlType.UNKNOWN);
+
+  private final Binding binding;
+  private final QueryBinder queries;
+
+  WriteBinder(Binding binding) {
+    this.binding = binding;
+    this.queries = new QueryBinder(binding);
+  }
+
+  Statement bind(WriteContext write) {
+    return switch (write) {
+      case InsertContext insert -> insert(insert);
+      case UpdateContext update -> update(update);
+      case DeleteContext delete -> {
+        Relation.Table table = table(delete.qualifiedName(), binding);
+        yield new Statement.Delete(
+            table.id(), condition(scopeOf(table, delete.name()), delete.expression()));
+      }
+      default -> throw Errors.unknownRule(write);
+    };
+  }
+
+  static Relation.Table table(QualifiedNameContext name, Binding binding) {
+    Relation relation = binding.relation(name);
+    if (relation instanceof Relation.Table table) {
+      return table;
+    }
+    throw Errors.of(
+        SqlState.WRONG_OBJECT_TYPE,
+        "cannot change \"%s\": only tables can be written",
+        relation.name());
+  }
+
+  private Statement insert(InsertContext insert) {
+    Relation.Table table = table(insert.qualifiedName(), binding);
+    List<Integer> positions = Names.positions(table, insert.nameList());
+    UnaryOperator<List<Expr>> complete =
+        values -> fullRow(table, positions, values, insert.nameList() != null);
+    QueryContext query = insert.query();
+    BoundQuery rows;
+    if (query == null) {
+      rows = queries.table(List.of(complete.apply(List.of())));
+    } else if (query.getChildCount() == 1
+        && query.setExpression() instanceof ValuesTermContext values) {
+      // Each cell converts to its column's type, not to a type common to all rows.
+      List<List<Expr>> given = queries.rows(values, Scope.ROOT, () -> DEFAULT);
+      binding.countNodes((long) given.size() * (table.columns().size() - given.getFirst().size()));
+      rows = queries.table(given.stream().map(complete).toList());
+    } else {
+      BoundQuery source = queries.bind(query, Scope.ROOT);
+      return new Statement.Insert(
+          table.id(), Optimizer.optimize(source.node(), complete.apply(source.values())));
+    }
+    return new Statement.Insert(table.id(), Optimizer.optimize(rows.node(), rows.values()));
+  }
+
+  private List<Expr> fullRow(
+      Relation.Table table, List<Integer> positions, List<Expr> values, boolean listed) {
+    if (values.size() > positions.size()) {
+      throw Errors.syntax("INSERT has more expressions than target columns");
+    }
+    if (listed && values.size() < positions.size()) {
+      throw Errors.syntax("INSERT has more target columns than expressions");
+    }
+    List<Expr> row = new ArrayList<>();
+    table.columns().forEach(column -> row.add(Exprs.nullOf(column.type())));
+    for (int i = 0; i < values.size(); i++) {
+      int position = positions.get(i);
+      row.set(position, binding.typing().assign(values.get(i), table.columns().get(position)));
+    }
+    return List.copyOf(row);
+  }
+
+  private Statement update(UpdateContext update) {
+    Relation.Table table = table(update.qualifiedName(), binding);
+    Scope scope = scopeOf(table, update.name());
+    Expr condition = condition(scope, update.expression());
+    ExpressionBinder expressions = queries.expressions(scope, Clause.plain("UPDATE"));
+    List<Expr> row = new ArrayList<>(Output.values(scope.names().columns()));
+    Set<String> assigned = new HashSet<>();
+    for (AssignmentContext assignment : update.assignment()) {
+      String name = assignment.name().getText();
+      int position = Names.position(table, name);
+      if (!assigned.add(name)) {
+        throw Errors.syntax("multiple assignments to same column \"" + name + "\"");
+      }
+      Expr value = expressions.bind(assignment.cell()).orElse(DEFAULT);
+      row.set(position, overOneRow(binding.typing().assign(value, table.columns().get(position))));
+    }
+    return new Statement.Update(table.id(), condition, List.copyOf(row));
+  }
+
+  /** The columns' ids are their positions, so expressions need no lowering. */
+  private static Scope scopeOf(Relation.Table table, @Nullable NameContext alias) {
+    List<Output> columns = Output.of(table, Exprs.positions(table.types()));
+    return Scope.ROOT.nest(
+        Namespace.of(alias == null ? table.name() : alias.getText(), columns, List.of()));
+  }
+
+  private Expr condition(Scope scope, @Nullable ExpressionContext where) {
+    return where == null
+        ? Exprs.TRUE
+        : overOneRow(queries.expressions(scope, Clause.plain("WHERE")).condition(where));
+  }
+
+  private static Expr overOneRow(Expr expr) {
+    if (Subqueries.occurIn(expr)) {
+      throw SqlException.unsupported("a subquery in UPDATE or DELETE");
+    }
+    return ConstantFolding.fold(expr);
+  }
+}

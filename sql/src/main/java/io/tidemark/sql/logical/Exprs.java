@@ -1,0 +1,254 @@
+package io.tidemark.sql.logical;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.types.SqlType;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Builds, inspects and rewrites expressions whose types already fit. */
+public final class Exprs {
+  public static final String NOT = "not";
+  public static final String AND = "and";
+  public static final String OR = "or";
+  public static final String IS_NOT_NULL = "is not null";
+  public static final String NOT_DISTINCT = "is not distinct from";
+  public static final String EQUALS_ANY = "= any";
+
+  public static final Expr TRUE = new Expr.Literal("t", SqlType.BOOLEAN);
+  public static final Expr FALSE = new Expr.Literal("f", SqlType.BOOLEAN);
+
+  /** Each comparison, and the one that means the same with its operands swapped. */
+  private static final Map<String, String> MIRRORED =
+      Map.of("=", "=", "<>", "<>", "<", ">", "<=", ">=", ">", "<", ">=", "<=");
+
+  /** Inlining may grow an expression to this many nodes. Unchecked, it can double at each step. */
+  private static final int MAX_INLINED_SIZE = 200;
+
+  private Exprs() {}
+
+  public static Expr bool(boolean value) {
+    return value ? TRUE : FALSE;
+  }
+
+  public static Expr bigint(long value) {
+    return new Expr.Literal(Long.toString(value), SqlType.BIGINT);
+  }
+
+  public static Expr nullOf(SqlType type) {
+    return new Expr.Literal(null, type);
+  }
+
+  /** Returns a call with a boolean result. */
+  public static Expr test(String function, Expr... arguments) {
+    return new Expr.Call(function, List.of(arguments), SqlType.BOOLEAN);
+  }
+
+  public static Expr not(Expr condition) {
+    return test(NOT, condition);
+  }
+
+  public static Expr isNotNull(Expr value) {
+    return test(IS_NOT_NULL, value);
+  }
+
+  public static Expr and(List<Expr> terms) {
+    return terms.size() == 1 ? terms.getFirst() : test(AND, terms.toArray(Expr[]::new));
+  }
+
+  public static Expr or(List<Expr> terms) {
+    return terms.size() == 1 ? terms.getFirst() : test(OR, terms.toArray(Expr[]::new));
+  }
+
+  public static Expr coalesce(Expr first, Expr second) {
+    return new Expr.Call("coalesce", List.of(first, second), first.type());
+  }
+
+  public static Expr array(List<Expr> elements, SqlType type) {
+    return elements.isEmpty()
+        ? new Expr.Literal("{}", type)
+        : new Expr.Call("array", elements, type);
+  }
+
+  /** Pairs up two lists of columns, with NULL equal to NULL. */
+  public static List<Expr> notDistinct(List<ColumnRef> left, List<ColumnRef> right) {
+    return Streams.zip(left.stream(), right.stream(), (a, b) -> test(NOT_DISTINCT, a, b)).toList();
+  }
+
+  /** Returns references to the columns of a row with these types. */
+  public static List<ColumnRef> positions(List<SqlType> types) {
+    return IntStream.range(0, types.size()).mapToObj(i -> new ColumnRef(i, types.get(i))).toList();
+  }
+
+  public static boolean isComparison(Expr.Call call) {
+    return MIRRORED.containsKey(call.function());
+  }
+
+  /** Returns whether a call is = or IS NOT DISTINCT FROM, between values of one kind. */
+  public static boolean isEquality(Expr.Call call) {
+    return (call.function().equals("=") || call.function().equals(NOT_DISTINCT))
+        && call.arguments().getFirst().type().kind() == call.arguments().getLast().type().kind();
+  }
+
+  /** Turns {@code 5 > a} into {@code a < 5}. */
+  public static Expr columnFirst(Expr condition) {
+    if (condition instanceof Expr.Call call
+        && isComparison(call)
+        && isConstant(call.arguments().getFirst())) {
+      String mirrored = requireNonNull(MIRRORED.get(call.function()));
+      return test(mirrored, call.arguments().getLast(), call.arguments().getFirst());
+    }
+    return condition;
+  }
+
+  /** Splits conditions at AND, in order, leaving out repeats and TRUE. */
+  public static List<Expr> conjuncts(List<Expr> conditions) {
+    Set<Expr> found = new LinkedHashSet<>();
+    for (Expr condition : conditions) {
+      if (condition instanceof Expr.Call call && call.function().equals(AND)) {
+        found.addAll(conjuncts(call.arguments()));
+      } else if (!condition.equals(TRUE)) {
+        found.add(condition);
+      }
+    }
+    return List.copyOf(found);
+  }
+
+  public static List<Expr> children(Expr expr) {
+    return switch (expr) {
+      case ColumnRef _, Expr.Literal _, Expr.Parameter _ -> List.of();
+      case Expr.Call call -> call.arguments();
+      case Expr.Cast cast -> List.of(cast.operand());
+      case Expr.Case choice ->
+          concat(concat(choice.conditions(), choice.results()), List.of(choice.otherwise()));
+    };
+  }
+
+  public static Expr mapChildren(Expr expr, UnaryOperator<Expr> change) {
+    return switch (expr) {
+      case ColumnRef _, Expr.Literal _, Expr.Parameter _ -> expr;
+      case Expr.Call(var function, var arguments, var type) ->
+          new Expr.Call(function, map(arguments, change), type);
+      case Expr.Cast(var operand, var type) -> new Expr.Cast(change.apply(operand), type);
+      case Expr.Case(var conditions, var results, var otherwise, var type) ->
+          new Expr.Case(
+              map(conditions, change), map(results, change), change.apply(otherwise), type);
+    };
+  }
+
+  public static Expr mapColumns(Expr expr, Function<ColumnRef, Expr> change) {
+    return expr instanceof ColumnRef column
+        ? change.apply(column)
+        : mapChildren(expr, child -> mapColumns(child, change));
+  }
+
+  public static Expr substitute(Expr expr, Map<ColumnRef, ? extends Expr> definitions) {
+    return mapColumns(
+        expr, column -> Objects.<Expr>requireNonNullElse(definitions.get(column), column));
+  }
+
+  /** Returns whether {@link #substitute} would leave an expression small, or hardly grow it. */
+  public static boolean canInline(Expr expr, Map<ColumnRef, Expr> definitions) {
+    long growth = 0;
+    for (ColumnRef column : columnUses(expr)) {
+      growth += size(definitions.getOrDefault(column, column)) - 1;
+    }
+    return growth == 0 || expr instanceof ColumnRef || size(expr) + growth <= MAX_INLINED_SIZE;
+  }
+
+  public static int size(Expr expr) {
+    int size = 1;
+    for (Expr child : children(expr)) {
+      size += size(child);
+    }
+    return size;
+  }
+
+  public static boolean anyMatch(Expr expr, Predicate<Expr> test) {
+    for (Expr child : children(expr)) {
+      if (anyMatch(child, test)) {
+        return true;
+      }
+    }
+    return test.test(expr);
+  }
+
+  /** Returns each mention of a column. */
+  public static List<ColumnRef> columnUses(Expr expr) {
+    List<ColumnRef> uses = new ArrayList<>();
+    addColumns(expr, uses);
+    return uses;
+  }
+
+  public static Set<ColumnRef> columns(Collection<Expr> exprs) {
+    Set<ColumnRef> columns = new LinkedHashSet<>();
+    exprs.forEach(expr -> addColumns(expr, columns));
+    return columns;
+  }
+
+  private static void addColumns(Expr expr, Collection<ColumnRef> into) {
+    if (expr instanceof ColumnRef column) {
+      into.add(column);
+    }
+    for (Expr child : children(expr)) {
+      addColumns(child, into);
+    }
+  }
+
+  /** Returns whether an expression reads no column. It may read parameters. */
+  public static boolean isConstant(Expr expr) {
+    return readsOnly(expr, List.of());
+  }
+
+  public static boolean readsOnly(Expr expr, Collection<ColumnRef> columns) {
+    return !anyMatch(expr, e -> e instanceof ColumnRef column && !columns.contains(column));
+  }
+
+  public static List<SqlType> types(List<? extends Expr> exprs) {
+    return exprs.stream().map(Expr::type).toList();
+  }
+
+  /** A loop rather than a stream, because recursion passes through here and needs the stack. */
+  public static List<Expr> map(List<Expr> exprs, UnaryOperator<Expr> change) {
+    List<Expr> changed = new ArrayList<>(exprs.size());
+    for (Expr expr : exprs) {
+      changed.add(change.apply(expr));
+    }
+    return List.copyOf(changed);
+  }
+
+  public static <T extends Expr> List<T> concat(
+      Collection<? extends T> first, Collection<? extends T> second) {
+    return Stream.<T>concat(first.stream(), second.stream()).toList();
+  }
+
+  /** Removes the expressions that pass a test, and returns them in a list that can grow. */
+  public static List<Expr> take(List<Expr> from, Predicate<Expr> test) {
+    List<Expr> taken = new ArrayList<>();
+    from.removeIf(expr -> test.test(expr) && taken.add(expr));
+    return taken;
+  }
+
+  /** Maps each key to the value at its position, in order. */
+  public static <K extends Expr, V> Map<K, V> zip(List<K> keys, List<? extends V> values) {
+    Map<K, V> pairs = new LinkedHashMap<>();
+    for (int i = 0; i < keys.size(); i++) {
+      pairs.put(keys.get(i), values.get(i));
+    }
+    return pairs;
+  }
+}

@@ -1,0 +1,97 @@
+package io.tidemark.sql.logical;
+
+import io.tidemark.plan.AggregateCall;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.plan.Rel;
+import io.tidemark.types.RelationId;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator of a logical plan. Here a {@link ColumnRef}'s index is an id that stays the same all
+ * through the plan, so expressions move between operators unchanged, and a reference to a column
+ * that no input supplies is a correlation. The two inputs of a join never share an id.
+ */
+public sealed interface Node {
+  /** All columns of a relation. */
+  record Scan(RelationId relation, List<ColumnRef> columns) implements Node {}
+
+  /** Rows of expressions. */
+  record Values(List<List<Expr>> rows, List<ColumnRef> columns) implements Node {}
+
+  /** The rows for which all conditions are true. */
+  record Filter(Node input, List<Expr> conditions) implements Node {}
+
+  /** The input's columns and further ones computed from them. */
+  record Extend(Node input, Map<ColumnRef, Expr> definitions) implements Node {}
+
+  /** A join on any conditions. Lowering picks the keys. */
+  record Join(Rel.JoinKind kind, Node left, Node right, List<Expr> conditions) implements Node {}
+
+  /** Grouping. The keys keep their ids. */
+  record Aggregate(Node input, List<ColumnRef> keys, Map<ColumnRef, Aggregation> calls)
+      implements Node {}
+
+  /** UNION ALL. */
+  record Union(List<Branch> branches, List<ColumnRef> columns) implements Node {}
+
+  /** The rows whose place in their partition lies in {@code (offset, last]}, with that place. */
+  record Rank(
+      Node input,
+      List<ColumnRef> partition,
+      List<Order> order,
+      Rel.Ranking ranking,
+      long offset,
+      long last,
+      ColumnRef place)
+      implements Node {
+    public static final long UNBOUNDED = Long.MAX_VALUE;
+
+    public Rank with(Node newInput, List<ColumnRef> newPartition) {
+      return new Rank(newInput, newPartition, order, ranking, offset, last, place);
+    }
+  }
+
+  /** ORDER BY, OFFSET and LIMIT. */
+  record Sort(Node input, List<Order> order, @Nullable Expr offset, @Nullable Expr limit)
+      implements Node {
+    public boolean dropsRows() {
+      return offset != null || limit != null;
+    }
+  }
+
+  /** One input of a union, and the values that it gives the union's columns. */
+  record Branch(Node input, List<Expr> values) {}
+
+  /** One column of an ordering. */
+  record Order(ColumnRef column, boolean descending, boolean nullsFirst) {}
+
+  /** One aggregate, with no argument for {@code count(*)}. */
+  record Aggregation(
+      AggregateCall.Function function,
+      @Nullable Expr argument,
+      boolean distinct,
+      @Nullable Expr filter) {
+    public static final Aggregation COUNT_ROWS = of(AggregateCall.Function.COUNT, null);
+
+    public static Aggregation of(AggregateCall.Function function, @Nullable Expr argument) {
+      return new Aggregation(function, argument, false, null);
+    }
+
+    public Stream<Expr> expressions() {
+      return Stream.concat(Stream.ofNullable(argument), Stream.ofNullable(filter));
+    }
+
+    public Aggregation map(UnaryOperator<Expr> change) {
+      return new Aggregation(
+          function,
+          argument == null ? null : change.apply(argument),
+          distinct,
+          filter == null ? null : change.apply(filter));
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package io.tidemark.sql.optimize;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import io.tidemark.plan.AggregateCall;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.SortKey;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.Nodes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns column ids into positions, picks join keys, and leaves out what nothing reads. */
+final class Lowering {
+  private Lowering() {}
+
+  static Rel lower(Node node, List<Expr> outputs) {
+    return exactly(node, outputs).rel();
+  }
+
+  private static Layout exactly(Node node, List<Expr> values) {
+    return atLeast(node, Exprs.columns(values)).project(values);
+  }
+
+  /** Lowers the input of an operator that holds rows, so that it holds each value once. */
+  private static Layout narrowed(Node node, Stream<? extends Expr> values) {
+    return exactly(node, values.distinct().map(Expr.class::cast).toList());
+  }
+
+  private static Layout atLeast(Node node, Set<ColumnRef> needed) {
+    return switch (node) {
+      case Node.Scan(var relation, var columns) ->
+          new Layout(new Rel.Scan(relation, Exprs.types(columns)), List.copyOf(columns));
+      case Node.Values(var rows, var columns) ->
+          new Layout(new Rel.Values(rows, Exprs.types(columns)), List.copyOf(columns));
+      case Node.Filter filter -> filter(filter, needed);
+      case Node.Extend extend -> extend(extend, needed);
+      case Node.Join join -> join(join, needed);
+      case Node.Aggregate aggregate -> aggregate(aggregate, needed);
+      case Node.Union union -> union(union, needed);
+      case Node.Rank rank -> rank(rank, needed);
+      case Node.Sort sort -> sort(sort, needed);
+    };
+  }
+
+  private static Layout filter(Node.Filter filter, Set<ColumnRef> needed) {
+    Layout input = atLeast(filter.input(), Sets.union(needed, Exprs.columns(filter.conditions())));
+    Expr condition = input.resolve(Exprs.and(filter.conditions()));
+    return new Layout(new Rel.Filter(input.rel(), condition), input.values());
+  }
+
+  private static Layout extend(Node.Extend extend, Set<ColumnRef> needed) {
+    List<Expr> columns = List.copyOf(needed);
+    List<Expr> values = Exprs.map(columns, c -> Exprs.substitute(c, extend.definitions()));
+    return new Layout(lower(extend.input(), values), columns);
+  }
+
+  private static Layout join(Node.Join join, Set<ColumnRef> needed) {
+    Set<ColumnRef> leftColumns = Nodes.columns(join.left());
+    Set<ColumnRef> rightColumns = Nodes.columns(join.right());
+    List<KeyPair> keys = new ArrayList<>();
+    join.conditions().forEach(c -> KeyPair.of(c, leftColumns, rightColumns).ifPresent(keys::add));
+    boolean nullsMatch = !keys.isEmpty() && keys.stream().allMatch(KeyPair::nullsMatch);
+    keys.removeIf(key -> key.nullsMatch() != nullsMatch);
+    List<Expr> rest = new ArrayList<>(join.conditions());
+    keys.forEach(key -> rest.remove(key.condition()));
+
+    Set<ColumnRef> read = Sets.union(needed, Exprs.columns(rest));
+    List<Expr> leftKeys = keys.stream().map(KeyPair::left).toList();
+    List<Expr> rightKeys = keys.stream().map(KeyPair::right).toList();
+    Layout left =
+        narrowed(
+            join.left(),
+            Stream.concat(leftKeys.stream(), leftColumns.stream().filter(read::contains)));
+    Layout right =
+        narrowed(
+            join.right(),
+            Stream.concat(rightKeys.stream(), rightColumns.stream().filter(read::contains)));
+    Layout both = new Layout(left.rel(), Exprs.concat(left.values(), right.values()));
+    Rel rel =
+        new Rel.Join(
+            join.kind(),
+            left.rel(),
+            right.rel(),
+            left.positionsOf(leftKeys),
+            right.positionsOf(rightKeys),
+            nullsMatch,
+            rest.isEmpty() ? null : both.resolve(Exprs.and(rest)));
+    return new Layout(rel, Nodes.keepsRight(join.kind()) ? both.values() : left.values());
+  }
+
+  private static Layout aggregate(Node.Aggregate aggregate, Set<ColumnRef> needed) {
+    Map<ColumnRef, Node.Aggregation> calls = Maps.filterKeys(aggregate.calls(), needed::contains);
+    if (calls.isEmpty() && aggregate.keys().isEmpty()) {
+      return atLeast(Nodes.ONE_ROW, needed);
+    }
+    Stream<Expr> arguments = calls.values().stream().flatMap(Node.Aggregation::expressions);
+    Layout input = narrowed(aggregate.input(), Stream.concat(aggregate.keys().stream(), arguments));
+    List<AggregateCall> lowered = new ArrayList<>();
+    calls.forEach((column, call) ->
+        lowered.add(
+            new AggregateCall(
+                call.function(),
+                positionOrNone(input, call.argument()),
+                call.distinct(),
+                positionOrNone(input, call.filter()),
+                column.type())));
+    return new Layout(
+        new Rel.Aggregate(input.rel(), input.positionsOf(aggregate.keys()), List.copyOf(lowered)),
+        Exprs.concat(aggregate.keys(), calls.keySet()));
+  }
+
+  private static int positionOrNone(Layout input, @Nullable Expr value) {
+    return value == null ? AggregateCall.NONE : input.positionOf(value);
+  }
+
+  private static Layout union(Node.Union union, Set<ColumnRef> needed) {
+    List<Expr> columns = List.copyOf(needed);
+    List<Rel> inputs = new ArrayList<>();
+    for (Node.Branch branch : union.branches()) {
+      Map<ColumnRef, Expr> values = Exprs.zip(union.columns(), branch.values());
+      Rel input = lower(branch.input(), Exprs.map(columns, c -> Exprs.substitute(c, values)));
+      inputs.addAll(input instanceof Rel.Union nested ? nested.inputs() : List.of(input));
+    }
+    return new Layout(new Rel.Union(List.copyOf(inputs)), columns);
+  }
+
+  private static Layout rank(Node.Rank rank, Set<ColumnRef> needed) {
+    boolean emitsPlace = needed.contains(rank.place());
+    if (!emitsPlace && rank.offset() == 0 && rank.last() == Node.Rank.UNBOUNDED) {
+      return atLeast(rank.input(), needed);
+    }
+    Layout input =
+        narrowed(
+            rank.input(),
+            Streams.concat(
+                needed.stream().filter(column -> !column.equals(rank.place())),
+                rank.partition().stream(),
+                rank.order().stream().map(Node.Order::column)));
+    Rel rel =
+        new Rel.TopN(
+            input.rel(),
+            input.positionsOf(rank.partition()),
+            sortKeys(input, rank.order()),
+            rank.ranking(),
+            rank.offset(),
+            rank.last() - rank.offset(),
+            emitsPlace);
+    return new Layout(
+        rel, Exprs.concat(input.values(), emitsPlace ? List.of(rank.place()) : List.of()));
+  }
+
+  private static Layout sort(Node.Sort sort, Set<ColumnRef> needed) {
+    Layout input =
+        narrowed(
+            sort.input(),
+            Stream.concat(needed.stream(), sort.order().stream().map(Node.Order::column)));
+    return new Layout(
+        new Rel.Sort(input.rel(), sortKeys(input, sort.order()), sort.offset(), sort.limit()),
+        input.values());
+  }
+
+  private static List<SortKey> sortKeys(Layout input, List<Node.Order> order) {
+    return order.stream()
+        .map(key -> new SortKey(input.positionOf(key.column()), key.descending(), key.nullsFirst()))
+        .toList();
+  }
+}

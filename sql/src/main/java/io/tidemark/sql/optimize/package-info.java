@@ -1,0 +1,5 @@
+/** Rewrites logical plans and lowers them to relational plans. */
+@NullMarked
+package io.tidemark.sql.optimize;
+
+import org.jspecify.annotations.NullMarked;

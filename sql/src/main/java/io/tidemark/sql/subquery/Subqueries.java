@@ -1,0 +1,96 @@
+package io.tidemark.sql.subquery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.sql.logical.ColumnIds;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.Nodes;
+import io.tidemark.types.SqlType;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The subqueries of a statement's expressions. Until the rows that one belongs to are known, a
+ * placeholder stands for it. Its arguments are its number, the operand of ANY if it has one, and
+ * its outer columns, so that rules about columns see those like any others.
+ */
+public final class Subqueries {
+  private static final String PLACEHOLDER = "(subquery)";
+
+  private final ColumnIds ids;
+  private final List<Subquery> all = new ArrayList<>();
+
+  /** A subquery, and what its expression asks of it. */
+  sealed interface Subquery {
+    Node rows();
+  }
+
+  record Scalar(Node rows, Expr value) implements Subquery {}
+
+  record Exists(Node rows) implements Subquery {}
+
+  /** Whether the operator holds between the operand and the value of any row. */
+  record Any(Node rows, String operator, Expr value) implements Subquery {}
+
+  public Subqueries(ColumnIds ids) {
+    this.ids = ids;
+  }
+
+  public Expr scalar(Node rows, ColumnRef value) {
+    return placeholder(new Scalar(rows, value), List.of(), value.type());
+  }
+
+  public Expr exists(Node rows) {
+    return placeholder(new Exists(rows), List.of(), SqlType.BOOLEAN);
+  }
+
+  /** The comparison is between an outer operand and a value of the rows, in that order. */
+  public Expr any(Node rows, Expr.Call comparison) {
+    return placeholder(
+        new Any(rows, comparison.function(), comparison.arguments().getLast()),
+        List.of(comparison.arguments().getFirst()),
+        SqlType.BOOLEAN);
+  }
+
+  /** Starts to compute subqueries for the rows of a plan. */
+  public SubqueryJoins over(Node rows) {
+    return new SubqueryJoins(rows, this, ids);
+  }
+
+  public static boolean occurIn(Expr expr) {
+    return Exprs.anyMatch(expr, Subqueries::isPlaceholder);
+  }
+
+  /** Returns whether a subquery in the expression, or its operand, reads one of the columns. */
+  public static boolean occurInWith(Expr expr, Collection<ColumnRef> columns) {
+    return Exprs.anyMatch(
+        expr, e -> isPlaceholder(e) && !Collections.disjoint(Exprs.columnUses(e), columns));
+  }
+
+  static boolean isPlaceholder(Expr expr) {
+    return expr instanceof Expr.Call call && call.function().equals(PLACEHOLDER);
+  }
+
+  Subquery get(Expr placeholder) {
+    Expr.Literal number = (Expr.Literal) Exprs.children(placeholder).getFirst();
+    return all.get(Integer.parseInt(requireNonNull(number.text())));
+  }
+
+  static Expr operandOf(Expr placeholder) {
+    return Exprs.children(placeholder).get(1);
+  }
+
+  private Expr placeholder(Subquery subquery, List<Expr> operands, SqlType type) {
+    List<Expr> arguments = new ArrayList<>();
+    arguments.add(Exprs.bigint(all.size()));
+    arguments.addAll(operands);
+    arguments.addAll(Nodes.correlations(subquery.rows()));
+    all.add(subquery);
+    return new Expr.Call(PLACEHOLDER, arguments, type);
+  }
+}

@@ -1,0 +1,150 @@
+package io.tidemark.sql.subquery;
+
+import io.tidemark.plan.AggregateCall;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.plan.Rel.JoinKind;
+import io.tidemark.sql.logical.ColumnIds;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.Extension;
+import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.Nodes;
+import io.tidemark.types.SqlType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A plan that grows a join for each subquery that its expressions use. */
+public final class SubqueryJoins {
+  private final Subqueries subqueries;
+  private final ColumnIds ids;
+  private final Map<Expr, Expr> joined = new HashMap<>();
+  private Node node;
+
+  SubqueryJoins(Node rows, Subqueries subqueries, ColumnIds ids) {
+    this.node = rows;
+    this.subqueries = subqueries;
+    this.ids = ids;
+  }
+
+  /** Returns the rows with the columns that the expressions from {@link #resolve} read. */
+  public Node node() {
+    return node;
+  }
+
+  /** Returns the rows that meet a condition. */
+  public Node where(Expr condition) {
+    List<Expr> plain = new ArrayList<>(Exprs.conjuncts(List.of(condition)));
+    List<Expr> withSubqueries = Exprs.take(plain, Subqueries::occurIn);
+    node = Nodes.filter(node, plain);
+    for (Expr conjunct : withSubqueries) {
+      if (!semiJoin(conjunct)) {
+        Expr resolved = resolve(conjunct);
+        node = new Node.Filter(node, List.of(resolved));
+      }
+      Nodes.checkSize(node);
+    }
+    return node;
+  }
+
+  /** Returns an equal expression without subqueries. */
+  public Expr resolve(Expr expr) {
+    Expr resolved = Exprs.mapChildren(expr, this::resolve);
+    if (!Subqueries.isPlaceholder(resolved)) {
+      return resolved;
+    }
+    return joined.computeIfAbsent(
+        resolved,
+        placeholder ->
+            switch (subqueries.get(placeholder)) {
+              case Subqueries.Scalar scalar -> scalar(scalar.rows(), scalar.value());
+              case Subqueries.Exists exists -> exists(exists.rows());
+              case Subqueries.Any any -> any(any, Subqueries.operandOf(placeholder));
+            });
+  }
+
+  /** Applies a condition as a semi or anti join, if it has one of their forms. */
+  private boolean semiJoin(Expr condition) {
+    boolean negated = condition instanceof Expr.Call call && call.function().equals(Exprs.NOT);
+    Expr test = negated ? Exprs.children(condition).getFirst() : condition;
+    if (!Subqueries.isPlaceholder(test)) {
+      return false;
+    }
+    Node rows =
+        switch (subqueries.get(test)) {
+          case Subqueries.Exists exists -> exists.rows();
+          case Subqueries.Any any when !negated ->
+              matches(any, resolve(Subqueries.operandOf(test)));
+          case Subqueries.Any _, Subqueries.Scalar _ -> null;
+        };
+    if (rows != null) {
+      JoinKind kind = negated ? JoinKind.ANTI : JoinKind.SEMI;
+      node = new Decorrelator(node, rows, ids).semiJoin(kind, rows);
+    }
+    return rows != null;
+  }
+
+  private Expr scalar(Node rows, Expr value) {
+    if (!Nodes.isOneRow(rows)) {
+      List<ColumnRef> found =
+          aggregate(rows, value.type(), Node.Aggregation.of(AggregateCall.Function.MIN, value));
+      Expr checked = Exprs.test("at most one row", found.getFirst());
+      return new Expr.Case(
+          List.of(checked), List.of(found.getLast()), Exprs.nullOf(value.type()), value.type());
+    }
+    // Computed where it is used, the select list does not fail in a CASE branch that is not taken.
+    if (rows instanceof Node.Extend extend) {
+      attach(extend.input());
+      return Exprs.substitute(value, extend.definitions());
+    }
+    attach(rows);
+    return value;
+  }
+
+  private Expr exists(Node rows) {
+    ColumnRef count = ids.next(SqlType.BIGINT);
+    attach(new Node.Aggregate(rows, List.of(), Map.of(count, Node.Aggregation.COUNT_ROWS)));
+    return Exprs.test(">", count, Exprs.bigint(0));
+  }
+
+  /** True for a match. Otherwise NULL if some comparison was, which takes a NULL on either side. */
+  private Expr any(Subqueries.Any any, Expr operand) {
+    Extension extension = new Extension(node, ids);
+    Expr probe = Exprs.isConstant(operand) ? operand : extension.columnFor(operand);
+    node = extension.node();
+    Expr found = exists(matches(any, probe));
+    List<ColumnRef> counts =
+        aggregate(
+            any.rows(),
+            SqlType.BIGINT,
+            Node.Aggregation.of(AggregateCall.Function.COUNT, any.value()));
+    Expr empty = Exprs.test("=", counts.getFirst(), Exprs.bigint(0));
+    Expr noNulls =
+        Exprs.and(
+            List.of(Exprs.isNotNull(probe), Exprs.test("=", counts.getFirst(), counts.getLast())));
+    return new Expr.Case(
+        List.of(found, empty, noNulls),
+        List.of(Exprs.TRUE, Exprs.FALSE, Exprs.FALSE),
+        Exprs.nullOf(SqlType.BOOLEAN),
+        SqlType.BOOLEAN);
+  }
+
+  private static Node matches(Subqueries.Any any, Expr operand) {
+    return new Node.Filter(any.rows(), List.of(Exprs.test(any.operator(), operand, any.value())));
+  }
+
+  /** Attaches the number of rows and one further aggregate of the given type. */
+  private List<ColumnRef> aggregate(Node rows, SqlType type, Node.Aggregation other) {
+    List<ColumnRef> columns = ids.next(List.of(SqlType.BIGINT, type));
+    attach(
+        new Node.Aggregate(
+            rows, List.of(), Exprs.zip(columns, List.of(Node.Aggregation.COUNT_ROWS, other))));
+    return columns;
+  }
+
+  private void attach(Node oneRow) {
+    node = new Decorrelator(node, oneRow, ids).attach(oneRow);
+    Nodes.checkSize(node);
+  }
+}

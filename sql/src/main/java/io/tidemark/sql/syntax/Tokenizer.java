@@ -1,0 +1,68 @@
+package io.tidemark.sql.syntax;
+
+import io.tidemark.sql.grammar.SqlParser;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.antlr.v4.runtime.CommonToken;
+import org.antlr.v4.runtime.Token;
+
+/** Turns text into the grammar's tokens. A token's text is its {@link Lexer#value}. */
+final class Tokenizer {
+  private static final Map<String, Integer> LITERAL_TYPES = literalTypes();
+
+  private Tokenizer() {}
+
+  static List<Token> tokenize(String sql) {
+    if (sql.length() > Limits.CHARACTERS) {
+      throw Limits.tooLarge(Limits.CHARACTERS, "characters");
+    }
+    List<Token> tokens = new ArrayList<>();
+    Lexer lexer = new Lexer(sql);
+    int depth = 0;
+    do {
+      lexer.next();
+      depth += lexer.is("(") || lexer.is("[") ? 1 : lexer.is(")") || lexer.is("]") ? -1 : 0;
+      if (depth > Limits.BRACKET_DEPTH) {
+        throw Limits.tooComplex("brackets nest more than " + Limits.BRACKET_DEPTH + " deep");
+      }
+      if (tokens.size() > Limits.TOKENS) {
+        throw Limits.tooLarge(Limits.TOKENS, "tokens");
+      }
+      String text = lexer.is("!=") ? "<>" : lexer.value();
+      CommonToken token = new CommonToken(typeOf(lexer.kind(), text), text);
+      token.setStartIndex(lexer.start());
+      token.setStopIndex(lexer.end() - 1);
+      tokens.add(token);
+    } while (lexer.kind() != Lexer.Kind.END);
+    return tokens;
+  }
+
+  private static int typeOf(Lexer.Kind kind, String text) {
+    return switch (kind) {
+      case WORD -> LITERAL_TYPES.getOrDefault(text, SqlParser.NAME);
+      case OPERATOR ->
+          text.equals("=>")
+              ? SqlParser.STRAY
+              : LITERAL_TYPES.getOrDefault(text, SqlParser.OPERATOR);
+      case PUNCTUATION -> LITERAL_TYPES.getOrDefault(text, SqlParser.STRAY);
+      case QUOTED_NAME -> SqlParser.QUOTED_NAME;
+      case STRING -> SqlParser.STRING;
+      case NUMBER -> SqlParser.NUMBER;
+      case PARAMETER -> SqlParser.PARAMETER;
+      case END -> Token.EOF;
+    };
+  }
+
+  private static Map<String, Integer> literalTypes() {
+    Map<String, Integer> types = new HashMap<>();
+    for (int type = 1; type <= SqlParser.VOCABULARY.getMaxTokenType(); type++) {
+      String quoted = SqlParser.VOCABULARY.getLiteralName(type);
+      if (quoted != null) {
+        types.put(quoted.substring(1, quoted.length() - 1), type);
+      }
+    }
+    return types;
+  }
+}
