@@ -1,0 +1,20 @@
+package io.tidemark.bench;
+
+import io.tidemark.bench.marrowgate.MarrowgateCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The entry point of {@code bin/tidemark bench}. */
+@Command(
+    name = "tidemark bench",
+    description = "Runs a benchmark that checks its answers.",
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    subcommands = MarrowgateCommand.class)
+public final class Bench {
+  private Bench() {}
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new Bench()).execute(arguments));
+  }
+}

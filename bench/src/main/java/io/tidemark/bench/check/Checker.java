@@ -1,0 +1,157 @@
+package io.tidemark.bench.check;
+
+import io.tidemark.bench.load.Answer;
+import io.tidemark.bench.load.Query;
+import io.tidemark.bench.watch.Auditor.Audit;
+import io.tidemark.bench.watch.Offsets;
+import io.tidemark.bench.watch.Sighting;
+import io.tidemark.connectors.marketplace.Marketplace;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Replays the events epoch by epoch, and compares what clients were told with what was true.
+ *
+ * <p>A point query does not say which epoch it read. Epochs only rise, so it read one between the
+ * last that was seen before it was sent and the first that was seen by a query sent after its
+ * answer. The answer must be right at one of those.
+ */
+public final class Checker {
+  /** An answer, and the first and last epoch that it may have read. */
+  private record Bracket(Answer answer, long first, long last) {}
+
+  private final Marketplace marketplace;
+  private final List<Sighting> sightings;
+  private final NavigableMap<Long, Offsets> epochs = new TreeMap<>();
+  private final List<Bracket> open = new ArrayList<>();
+  private final Verdict verdict = new Verdict();
+
+  private Checker(Marketplace marketplace, List<Sighting> sightings) {
+    this.marketplace = marketplace;
+    this.sightings = sightings;
+    sightings.forEach(sighting -> epochs.put(sighting.epoch(), sighting.offsets()));
+  }
+
+  /** Checks all tables at each held epoch, and closes it. */
+  public static Verdict check(
+      Marketplace marketplace,
+      List<Sighting> sightings,
+      List<Answer> answers,
+      List<Audit> audits,
+      List<HeldEpoch> held)
+      throws SQLException {
+    Checker checker = new Checker(marketplace, sightings);
+    checker.replay(answers, audits, held);
+    return checker.verdict;
+  }
+
+  private void replay(List<Answer> answers, List<Audit> audits, List<HeldEpoch> held)
+      throws SQLException {
+    held.forEach(each -> epochs.put(each.offsets().epoch(), each.offsets()));
+    audits.forEach(this::checkBalanced);
+    Queue<Bracket> upcoming = bracket(answers);
+    long nowMillis = System.currentTimeMillis();
+    Offsets possible = Offsets.dueBy(marketplace.schedule(), nowMillis);
+    Model model = new Model(marketplace, nowMillis);
+    for (Offsets offsets : epochs.values()) {
+      if (!offsets.includes(model.reached()) || !possible.includes(offsets)) {
+        verdict.addWrong("epoch " + offsets.epoch() + " has offsets that went back or lie ahead");
+        return;
+      }
+      model.advance(offsets);
+      while (!upcoming.isEmpty() && upcoming.element().first() <= offsets.epoch()) {
+        open.add(upcoming.remove());
+      }
+      open.removeIf(bracket -> settle(bracket, model));
+      for (Audit audit : audits) {
+        if (audit.epoch() == offsets.epoch() && audit.totals().getFirst() != model.unitsSold()) {
+          verdict.addWrong(audit + " should have the total " + model.unitsSold());
+        }
+      }
+      for (HeldEpoch each : held) {
+        if (each.offsets().epoch() == offsets.epoch()) {
+          checkTables(each, model);
+        }
+      }
+    }
+  }
+
+  private void checkBalanced(Audit audit) {
+    verdict.audits++;
+    if (Set.copyOf(audit.totals()).size() > 1) {
+      verdict.addWrong(audit + " has totals that differ");
+    }
+  }
+
+  private void checkTables(HeldEpoch held, Model model) throws SQLException {
+    try (held) {
+      for (ExpectedTable table : model.tables()) {
+        held.compare(table, verdict);
+      }
+      verdict.epochs++;
+    }
+  }
+
+  private Queue<Bracket> bracket(List<Answer> answers) {
+    NavigableMap<Long, Long> bySeen = new TreeMap<>();
+    NavigableMap<Long, Long> byLastAsked = new TreeMap<>();
+    for (Sighting sighting : sightings) {
+      bySeen.put(sighting.seenNanos(), sighting.epoch());
+      byLastAsked.put(sighting.lastAskedNanos(), sighting.epoch());
+    }
+    Queue<Bracket> brackets = new PriorityQueue<>(Comparator.comparingLong(Bracket::first));
+    for (Answer answer : answers) {
+      Map.Entry<Long, Long> before = bySeen.lowerEntry(answer.sentNanos());
+      Map.Entry<Long, Long> after = byLastAsked.higherEntry(answer.receivedNanos());
+      if (before == null || after == null) {
+        verdict.undecidedAnswers++;
+      } else {
+        brackets.add(new Bracket(answer, before.getValue(), after.getValue()));
+      }
+    }
+    return brackets;
+  }
+
+  /** Returns whether the answer's fate is known now. */
+  private boolean settle(Bracket bracket, Model model) {
+    Query query = bracket.answer().query();
+    if (model.agrees(query, bracket.answer().rows())) {
+      verdict.answers++;
+    } else if (model.reached().epoch() < bracket.last()) {
+      return false;
+    } else if (knowsEveryState(bracket)) {
+      verdict.addWrong(
+          "%s %s at epochs %d to %d gave %s; at the last it should give %s"
+              .formatted(
+                  query.kind().label(),
+                  Arrays.toString(query.keys()),
+                  bracket.first(),
+                  bracket.last(),
+                  bracket.answer().rows(),
+                  model.answer(query)));
+    } else {
+      verdict.undecidedAnswers++;
+    }
+    return true;
+  }
+
+  private boolean knowsEveryState(Bracket bracket) {
+    Offsets previous = null;
+    for (Offsets next : epochs.subMap(bracket.first(), true, bracket.last(), true).values()) {
+      if (previous != null && next.epoch() > previous.epoch() + 1 && !previous.includes(next)) {
+        return false;
+      }
+      previous = next;
+    }
+    return true;
+  }
+}

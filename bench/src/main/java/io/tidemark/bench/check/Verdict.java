@@ -1,0 +1,45 @@
+package io.tidemark.bench.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** What a check found. */
+public final class Verdict {
+  private static final int MAX_EXAMPLES = 20;
+
+  private final List<String> examples = new ArrayList<>();
+  private long wrong;
+  int epochs;
+  long rows;
+  int audits;
+  int answers;
+  int undecidedAnswers;
+
+  public void addWrong(String what) {
+    if (wrong++ < MAX_EXAMPLES) {
+      examples.add(what);
+    }
+  }
+
+  public long wrong() {
+    return wrong;
+  }
+
+  /** Returns the first few things that were wrong. */
+  public List<String> examples() {
+    return List.copyOf(examples);
+  }
+
+  /** Says how much was checked. */
+  public String coverage() {
+    return String.format(
+        Locale.ROOT,
+        "%,d rows at %d epochs, %d audits, %,d answers (%d more at epochs not seen)",
+        rows,
+        epochs,
+        audits,
+        answers,
+        undecidedAnswers);
+  }
+}

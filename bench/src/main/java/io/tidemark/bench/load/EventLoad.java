@@ -1,0 +1,191 @@
+package io.tidemark.bench.load;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.marketplace.EventStream;
+import io.tidemark.connectors.marketplace.Marketplace;
+import io.tidemark.connectors.marketplace.Schedule;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a marketplace's events to empty Kafka topics as they fall due, each at the offset from
+ * which it can be generated again.
+ */
+public final class EventLoad implements AutoCloseable {
+  private static final int EVENTS_PER_THREAD_SECOND = 500_000;
+  private static final long PAUSE_NANOS = 2_000_000;
+
+  /** Events that are overdue go out in steps of this much time, so that partitions stay level. */
+  private static final long MAX_STEP_MILLIS = 50;
+
+  private final Marketplace marketplace;
+  private final Schedule schedule;
+  private final List<Writer> writers = new ArrayList<>();
+  private volatile long endMillis = Long.MAX_VALUE;
+  private volatile @Nullable Throwable failure;
+
+  private EventLoad(Marketplace marketplace) {
+    this.marketplace = marketplace;
+    schedule = marketplace.schedule();
+  }
+
+  public static void createTopics(String brokers, int partitions, Duration retention)
+      throws InterruptedException, ExecutionException {
+    Map<String, String> settings =
+        Map.of(
+            "retention.ms", Long.toString(retention.toMillis()),
+            "segment.bytes", Integer.toString(16 << 20));
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", brokers))) {
+      List<NewTopic> topics =
+          Stream.of(EventStream.values())
+              .map(
+                  stream -> new NewTopic(stream.sqlName(), partitions, (short) 1).configs(settings))
+              .toList();
+      admin.createTopics(topics).all().get();
+    }
+  }
+
+  /** Starts with the schedule's first event, at full speed for as long as events are overdue. */
+  public static EventLoad start(Marketplace marketplace, String brokers) {
+    EventLoad load = new EventLoad(marketplace);
+    Schedule schedule = marketplace.schedule();
+    long wanted = Math.ceilDiv(schedule.rate(), EVENTS_PER_THREAD_SECOND) + 1;
+    int threads = Math.clamp(wanted, 1, schedule.partitions());
+    for (int i = 0; i < threads; i++) {
+      int[] partitions =
+          IntStream.iterate(i, p -> p < schedule.partitions(), p -> p + threads).toArray();
+      load.writers.add(load.new Writer(brokers, partitions));
+    }
+    load.writers.forEach(writer -> writer.thread.start());
+    return load;
+  }
+
+  /** Returns how long the oldest unwritten event has been due. Throws if writing has failed. */
+  public long behindMillis() {
+    throwIfFailed();
+    long writtenMillis = writers.stream().mapToLong(w -> w.writtenMillis).min().orElseThrow();
+    return Math.max(0, System.currentTimeMillis() - writtenMillis);
+  }
+
+  /** Writes the events that are due by now, and returns that instant once Kafka has them all. */
+  public long finish() throws InterruptedException {
+    // A little ahead, so that no writer has passed the end before it learns of it.
+    endMillis = System.currentTimeMillis() + MAX_STEP_MILLIS;
+    for (Writer writer : writers) {
+      writer.thread.join();
+    }
+    throwIfFailed();
+    return endMillis;
+  }
+
+  @Override
+  public void close() {
+    endMillis = Long.MIN_VALUE;
+    writers.forEach(writer -> writer.producer.close(Duration.ZERO));
+  }
+
+  private void throwIfFailed() {
+    if (failure != null) {
+      throw new IllegalStateException("cannot write events to Kafka", failure);
+    }
+  }
+
+  private final class Writer {
+    final KafkaProducer<byte[], byte[]> producer;
+    final Thread thread;
+    volatile long writtenMillis = schedule.startMillis() - 1;
+
+    private final int[] partitions;
+    private final Map<EventStream, EventJson> json = new EnumMap<>(EventStream.class);
+
+    Writer(String brokers, int[] partitions) {
+      this.partitions = partitions;
+      Map<String, Object> settings =
+          Map.of(
+              "bootstrap.servers",
+              brokers,
+              "compression.type",
+              "lz4",
+              "linger.ms",
+              20,
+              "batch.size",
+              128 << 10,
+              "buffer.memory",
+              128 << 20,
+              "max.request.size",
+              8 << 20,
+              "send.buffer.bytes",
+              -1,
+              "enable.metrics.push",
+              false);
+      producer =
+          new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+      for (EventStream stream : EventStream.values()) {
+        json.put(stream, new EventJson(marketplace, stream));
+      }
+      thread =
+          Thread.ofPlatform()
+              .name("events")
+              .daemon()
+              .uncaughtExceptionHandler((_, e) -> failure = e)
+              .unstarted(this::run);
+    }
+
+    private void run() {
+      while (writtenMillis < endMillis && failure == null) {
+        long nowMillis = System.currentTimeMillis();
+        long untilMillis =
+            Math.min(Math.min(nowMillis, endMillis), writtenMillis + MAX_STEP_MILLIS);
+        for (EventStream stream : EventStream.values()) {
+          for (int partition : partitions) {
+            write(stream, partition, untilMillis);
+          }
+        }
+        writtenMillis = Math.max(writtenMillis, untilMillis);
+        if (untilMillis == nowMillis) {
+          LockSupport.parkNanos(PAUSE_NANOS);
+        }
+      }
+      producer.flush();
+    }
+
+    private void write(EventStream stream, int partition, long untilMillis) {
+      String topic = stream.sqlName();
+      EventJson events = requireNonNull(json.get(stream));
+      long end = schedule.endOffset(stream, partition, untilMillis);
+      for (long at = schedule.endOffset(stream, partition, writtenMillis); at < end; at++) {
+        long dueMillis = schedule.dueMillis(stream, partition, at);
+        var _ =
+            producer.send(
+                new ProducerRecord<>(topic, partition, dueMillis, null, events.at(partition, at)),
+                at == end - 1 ? expectOffset(at) : null);
+      }
+    }
+
+    /** A lost or foreign record shifts all later offsets, so checking some of them is enough. */
+    private Callback expectOffset(long offset) {
+      return (written, error) -> {
+        if (error != null) {
+          failure = error;
+        } else if (written.offset() != offset) {
+          failure = new IllegalStateException("event " + offset + " landed at " + written);
+        }
+      };
+    }
+  }
+}

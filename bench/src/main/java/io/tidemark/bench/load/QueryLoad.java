@@ -1,0 +1,183 @@
+package io.tidemark.bench.load;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.tidemark.bench.wire.Gateway;
+import io.tidemark.bench.wire.WireClient;
+import io.tidemark.connectors.marketplace.Marketplace;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the query mix at a fixed rate, whatever the answers do. A query that finds every connection
+ * busy waits, and its latency counts from when it was due.
+ */
+public final class QueryLoad implements AutoCloseable {
+  private static final int QUERIES_PER_THREAD_SECOND = 15_000;
+  private static final int SAMPLES_PER_SECOND = 100;
+  private static final long GRACE_SECONDS = 10;
+  private static final String UNANSWERED = "57014 no answer " + GRACE_SECONDS + " s after the end";
+
+  private final Marketplace marketplace;
+  private final long rate;
+  private final EventLoopGroup loops;
+  private final List<Sender> senders = new ArrayList<>();
+  private final QueryResults results = new QueryResults();
+
+  /** Opens the connections, spread evenly over the gateways. */
+  public QueryLoad(
+      Marketplace marketplace, List<Gateway> gateways, long rate, int connections, long seed) {
+    this.marketplace = marketplace;
+    this.rate = rate;
+    int threads = Math.clamp(Math.ceilDiv(rate, QUERIES_PER_THREAD_SECOND), 1, connections);
+    loops = WireClient.newLoops(threads);
+    SplittableRandom random = new SplittableRandom(seed);
+    List<CompletableFuture<Void>> opening = new ArrayList<>();
+    for (int i = 0; i < threads; i++) {
+      Sender sender = new Sender(loops.next(), gateways, random.split(), i);
+      int share = (connections + i) / threads;
+      CompletableFuture<Void> filled = new CompletableFuture<>();
+      sender.loop.execute(() -> sender.pool.fill(share, filled));
+      senders.add(sender);
+      opening.add(filled);
+    }
+    try {
+      opening.forEach(filled -> filled.orTimeout(2, TimeUnit.MINUTES).join());
+    } catch (CompletionException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Sends queries from now on. Those that are due after the warm-up are measured. */
+  public void start(Duration warmUp, Duration measured) {
+    long startNanos = System.nanoTime();
+    long firstMeasured = rate * warmUp.toMillis() / 1000;
+    Plan plan =
+        new Plan(startNanos, firstMeasured, firstMeasured + rate * measured.toMillis() / 1000);
+    senders.forEach(sender -> sender.loop.execute(() -> sender.start(plan)));
+  }
+
+  public QueryResults results() {
+    return results;
+  }
+
+  /** Waits a little for the last answers, and counts the queries that have none as misses. */
+  public void finish() {
+    senders.forEach(s -> s.drained.completeOnTimeout(true, GRACE_SECONDS, TimeUnit.SECONDS));
+    for (Sender sender : senders) {
+      sender.drained.join();
+      CompletableFuture.runAsync(sender::giveUp, sender.loop).join();
+    }
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  /** Queries are numbered from 0, in the order in which they are due. */
+  private record Plan(long startNanos, long firstMeasured, long count) {}
+
+  /** Sends every n-th query, from one thread. */
+  private final class Sender {
+    final EventLoop loop;
+    final ConnectionPool pool;
+    final CompletableFuture<Boolean> drained = new CompletableFuture<>();
+
+    private final RandomGenerator random;
+    private final Map<Long, Query> inFlight = new HashMap<>();
+    private Plan plan = new Plan(0, 0, 0);
+    private long next;
+    private boolean timerSet;
+
+    Sender(EventLoop loop, List<Gateway> gateways, RandomGenerator random, long first) {
+      this.loop = loop;
+      this.random = random;
+      pool = new ConnectionPool(loop, gateways, this::sendDue);
+      next = first;
+    }
+
+    void start(Plan newPlan) {
+      plan = newPlan;
+      sendDue();
+      noteIfDrained();
+    }
+
+    void giveUp() {
+      for (; next < plan.count(); next += senders.size()) {
+        inFlight.put(next, Query.draw(marketplace, random, System.currentTimeMillis()));
+        end(next, UNANSWERED);
+      }
+      List.copyOf(inFlight.keySet()).forEach(number -> end(number, UNANSWERED));
+    }
+
+    private void sendDue() {
+      while (next < plan.count() && !timerSet) {
+        long waitNanos = dueNanos(next) - System.nanoTime();
+        if (waitNanos > 0) {
+          timerSet = true;
+          var _ = loop.schedule(this::onTimer, waitNanos, TimeUnit.NANOSECONDS);
+          return;
+        }
+        WireClient client = pool.take();
+        if (client == null) {
+          return;
+        }
+        long number = next;
+        next += senders.size();
+        send(number, client);
+      }
+    }
+
+    private void onTimer() {
+      timerSet = false;
+      sendDue();
+    }
+
+    private void send(long number, WireClient client) {
+      Query query = Query.draw(marketplace, random, System.currentTimeMillis());
+      List<String> rows = random.nextLong(rate) < SAMPLES_PER_SECOND ? new ArrayList<>() : null;
+      long sentNanos = System.nanoTime();
+      inFlight.put(number, query);
+      client.send(
+          out -> pool.write(query, out),
+          rows,
+          error -> {
+            if (rows != null && error == null) {
+              results.addSample(new Answer(query, sentNanos, System.nanoTime(), rows));
+            }
+            end(number, error);
+            pool.giveBack(client);
+          });
+    }
+
+    private void end(long number, @Nullable String error) {
+      Query query = inFlight.remove(number);
+      if (query != null) {
+        long latencyNanos = System.nanoTime() - dueNanos(number);
+        results.add(query.kind(), number >= plan.firstMeasured(), latencyNanos, error);
+        noteIfDrained();
+      }
+    }
+
+    private void noteIfDrained() {
+      if (next >= plan.count() && inFlight.isEmpty()) {
+        drained.complete(true);
+      }
+    }
+
+    private long dueNanos(long number) {
+      return plan.startNanos() + (long) (number * 1e9 / rate);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.tidemark.bench.marrowgate;
+
+import io.tidemark.connectors.marketplace.Marketplace;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Options that say what the main job's benchmark does. */
+final class LoadOptions {
+  private static final int EVENTS_PER_QUERY = 50;
+
+  @Option(names = "--rate", description = "Events per second, in all. Default: 1000000.")
+  long rate = 1_000_000;
+
+  @Option(names = "--queries", description = "Queries per second. Default: a fiftieth of the rate.")
+  private @Nullable Long queries;
+
+  @Option(names = "--seconds", description = "How long to measure. Default: 60.")
+  int seconds = 60;
+
+  @Option(names = "--warmup", description = "Seconds of load before measuring. Default: 20.")
+  int warmupSeconds = 20;
+
+  @Option(names = "--connections", description = "8000 at full size. Default: 512.")
+  int connections = 512;
+
+  @Option(names = "--seed", description = "Default: a new one.")
+  long seed = new SecureRandom().nextLong(Long.MAX_VALUE);
+
+  @Option(
+      names = "--pin",
+      paramLabel = "SECONDS",
+      description = "Holds an epoch for this long up to the end, and then checks its tables.")
+  int pinSeconds;
+
+  @Option(
+      names = "--samples",
+      description = "Epochs of the last 20 seconds at which to check all tables. Default: 1.")
+  int samples = 1;
+
+  @Option(
+      names = "--backlog",
+      paramLabel = "EVENTS",
+      description = "Puts at least this many events into Kafka before the views are created.")
+  long backlog;
+
+  @Option(
+      names = "--retention",
+      paramLabel = "SECONDS",
+      description = "How long Kafka keeps events, beyond the backlog's age. Default: 120.")
+  int retentionSeconds = 120;
+
+  @Option(
+      names = "--keys",
+      description = "Items and buyers; sellers are a fortieth of them. Default: 20000000.")
+  int keys = Marketplace.Population.FULL.items();
+
+  long queriesPerSecond() {
+    return queries != null ? queries : rate / EVENTS_PER_QUERY;
+  }
+
+  Marketplace.Population population() {
+    return new Marketplace.Population(keys, Math.ceilDiv(keys, 40), keys);
+  }
+
+  /** Returns the seconds, counted from the start of the warm-up, at which to hold an epoch. */
+  List<Integer> holdSeconds() {
+    int end = warmupSeconds + seconds;
+    List<Integer> at = new ArrayList<>();
+    if (pinSeconds > 0) {
+      at.add(Math.max(0, end - pinSeconds));
+    }
+    for (int sample = 1; sample <= samples; sample++) {
+      at.add(end - Math.min(seconds, 20) * sample / (samples + 1));
+    }
+    return at;
+  }
+}

@@ -1,0 +1,217 @@
+package io.tidemark.bench.marrowgate;
+
+import io.tidemark.bench.load.Query;
+import io.tidemark.bench.load.QueryResults;
+import io.tidemark.bench.watch.Freshness;
+import io.tidemark.bench.watch.Usage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.HdrHistogram.Histogram;
+
+/** Puts a run's figures into words. */
+final class Report {
+  private static final long FRESHNESS_TARGET_MILLIS = 2000;
+  private static final long LATENCY_TARGET_MICROS = 10_000;
+
+  /** The median lag may rise by this much, from the first third to the last, and count as level. */
+  private static final long LAG_SLACK_MILLIS = 250;
+
+  private static final double GIB = 1 << 30;
+
+  private final LoadOptions options;
+  private final int engineCores;
+  private final Outcome outcome;
+  private final Tick first;
+  private final Tick last;
+  private final Histogram freshness;
+  private final Histogram latencies;
+
+  Report(LoadOptions options, int engineCores, Outcome outcome) {
+    this.options = options;
+    this.engineCores = engineCores;
+    this.outcome = outcome;
+    first = outcome.ticks().getFirst();
+    last = outcome.ticks().getLast();
+    freshness =
+        Freshness.of(outcome.sightings(), outcome.schedule(), first.millis(), last.millis());
+    latencies = outcome.queries().latencies();
+  }
+
+  static String progress(int second, Tick earlier, Tick now, Histogram latencies) {
+    return format(
+        "%4d s %,10.0f events/s  lag %,6d ms (producer %d)  %,7.0f queries/s  p50 %s p99 %s ms"
+            + "  %.1f cores  %.1f GiB  disk %.1f GiB",
+        second,
+        (now.events() - earlier.events()) / now.secondsSince(earlier),
+        now.lagMillis(),
+        now.producerBehindMillis(),
+        latencies.getTotalCount() / now.secondsSince(earlier),
+        latency(latencies.getValueAtPercentile(50)),
+        latency(latencies.getValueAtPercentile(99)),
+        now.coresSince(earlier),
+        now.usage().memoryBytes() / GIB,
+        now.usage().diskBytes() / GIB);
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  static String format(String pattern, Object... values) {
+    return String.format(Locale.ROOT, pattern, values);
+  }
+
+  /** Returns the details, and then a summary of under 2,000 characters. */
+  List<String> lines() {
+    List<String> lines = new ArrayList<>();
+    for (Query.Kind kind : Query.Kind.values()) {
+      lines.add(row(kind.label(), percentiles(outcome.queries().latencies(kind), Report::latency)));
+    }
+    outcome
+        .queries()
+        .misses()
+        .forEach((why, count) -> lines.add(row("missed", count + ": " + why)));
+    outcome.failures().stream().distinct().limit(5).forEach(why -> lines.add(row("failed", why)));
+    outcome.verdict().examples().forEach(what -> lines.add(row("WRONG", what)));
+    lines.addAll(
+        List.of(
+            "",
+            row("run", describeRun()),
+            row("events", describeEvents()),
+            row("queries", describeQueries()),
+            row("freshness", percentiles(freshness, Report::freshness)),
+            row("latency", percentiles(latencies, Report::latency)),
+            row("lag", describeLag()),
+            row("cpu", describeCpu()),
+            row("memory", describeSize(Usage::memoryBytes)),
+            row("disk", describeDisk()),
+            row("audit", describeAudits()),
+            row("checked", outcome.verdict().coverage()),
+            row("result", describeResult())));
+    return lines;
+  }
+
+  private String describeRun() {
+    return format(
+        "seed %d, %d s after %d s of warm-up, %d connections, pin %d s, %s",
+        options.seed,
+        options.seconds,
+        options.warmupSeconds,
+        options.connections,
+        options.pinSeconds,
+        engineCores > 0 ? engineCores + " engine cores" : "engine not confined");
+  }
+
+  private double eventsPerSecond() {
+    return (last.events() - first.events()) / last.secondsSince(first);
+  }
+
+  private String describeEvents() {
+    return format("%.0f events/s of %d offered", eventsPerSecond(), options.rate)
+        + (engineCores > 0
+            ? format(", %.0f per engine core", eventsPerSecond() / engineCores)
+            : "");
+  }
+
+  private String describeQueries() {
+    long misses = outcome.queries().misses().values().stream().mapToLong(Long::longValue).sum();
+    return format(
+        "%d queries/s of %d offered, %d missed",
+        (latencies.getTotalCount() - misses) / options.seconds, options.queriesPerSecond(), misses);
+  }
+
+  private long medianLag(int third) {
+    List<Tick> ticks = outcome.ticks();
+    int length = Math.ceilDiv(ticks.size(), 3);
+    int from = (ticks.size() - length) * third / 2;
+    return ticks.subList(from, from + length).stream()
+        .mapToLong(Tick::lagMillis)
+        .sorted()
+        .toArray()[length / 2];
+  }
+
+  private boolean lagGrew() {
+    return medianLag(2) > medianLag(0) + LAG_SLACK_MILLIS;
+  }
+
+  private String describeLag() {
+    return format(
+        "%s: %d, %d, %d ms by thirds; the producer was at most %d ms behind",
+        lagGrew() ? "GREW" : "level",
+        medianLag(0),
+        medianLag(1),
+        medianLag(2),
+        outcome.ticks().stream().mapToLong(Tick::producerBehindMillis).max().orElseThrow());
+  }
+
+  private String describeCpu() {
+    double cores = last.coresSince(first);
+    return format(
+        "%.2f CPU seconds per million events, %.1f cores busy",
+        cores * 1e6 / eventsPerSecond(), cores);
+  }
+
+  private String describeSize(ToLongFunction<Usage> bytes) {
+    return format(
+        "%.1f GiB at the start, %.1f at the end, %.1f at most",
+        bytes.applyAsLong(first.usage()) / GIB,
+        bytes.applyAsLong(last.usage()) / GIB,
+        outcome.ticks().stream().map(Tick::usage).mapToLong(bytes).max().orElseThrow() / GIB);
+  }
+
+  private String describeDisk() {
+    long written = last.usage().writtenBytes() - first.usage().writtenBytes();
+    return describeSize(Usage::diskBytes)
+        + format("; %.0f MB/s written", written / 1e6 / last.secondsSince(first));
+  }
+
+  private String describeAudits() {
+    return format(
+        "%d ran, the slowest in %d ms; %d audits or offset polls failed",
+        outcome.audits().size(),
+        outcome.audits().stream().mapToLong(audit -> audit.took().toMillis()).max().orElse(0),
+        outcome.failures().size());
+  }
+
+  private String describeResult() {
+    if (outcome.verdict().wrong() > 0) {
+      return outcome.verdict().wrong() + " WRONG ANSWERS";
+    } else if (!outcome.drained()) {
+      return "INCOMPLETE: the tables stood still before they held every event";
+    }
+    List<String> missed = new ArrayList<>();
+    if (freshness.getValueAtPercentile(99) > FRESHNESS_TARGET_MILLIS) {
+      missed.add("freshness p99 within 2 s");
+    }
+    if (latencies.getValueAtPercentile(99) > LATENCY_TARGET_MICROS) {
+      missed.add("latency p99 within 10 ms");
+    }
+    if (lagGrew()) {
+      missed.add("level lag");
+    }
+    return "all answers right; "
+        + (missed.isEmpty() ? "targets met" : "targets missed: " + String.join(", ", missed));
+  }
+
+  private static String percentiles(Histogram histogram, Function<Long, String> millis) {
+    return format(
+        "p50 %s  p90 %s  p99 %s  p99.9 %s  max %s ms",
+        millis.apply(histogram.getValueAtPercentile(50)),
+        millis.apply(histogram.getValueAtPercentile(90)),
+        millis.apply(histogram.getValueAtPercentile(99)),
+        millis.apply(histogram.getValueAtPercentile(99.9)),
+        millis.apply(histogram.getMaxValue()));
+  }
+
+  private static String latency(long micros) {
+    return micros >= QueryResults.MISS_MICROS ? "miss" : format("%.2f", micros / 1e3);
+  }
+
+  private static String freshness(long millis) {
+    return millis >= Freshness.NEVER_MILLIS ? "never" : Long.toString(millis);
+  }
+
+  private static String row(String label, String text) {
+    return format("%-17s%s", label, text);
+  }
+}

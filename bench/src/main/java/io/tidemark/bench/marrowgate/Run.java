@@ -1,0 +1,161 @@
+package io.tidemark.bench.marrowgate;
+
+import io.tidemark.bench.check.Checker;
+import io.tidemark.bench.check.HeldEpoch;
+import io.tidemark.bench.check.Verdict;
+import io.tidemark.bench.load.EventLoad;
+import io.tidemark.bench.load.QueryLoad;
+import io.tidemark.bench.load.QueryResults;
+import io.tidemark.bench.load.Scripts;
+import io.tidemark.bench.watch.Auditor;
+import io.tidemark.bench.watch.EpochWatcher;
+import io.tidemark.bench.watch.Offsets;
+import io.tidemark.bench.watch.Sighting;
+import io.tidemark.bench.wire.Gateway;
+import io.tidemark.connectors.marketplace.Marketplace;
+import io.tidemark.connectors.marketplace.Schedule;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+
+/** One run of the main job: load, drain, check. */
+final class Run {
+  private static final int PARTITIONS = 64;
+  private static final int PROGRESS_SECONDS = 5;
+  private static final long CAUGHT_UP_MILLIS = 500;
+  private static final Duration DDL_PATIENCE = Duration.ofHours(1);
+  private static final Duration STANDSTILL = Duration.ofSeconds(30);
+
+  private final LoadOptions options;
+  private final Testbed testbed;
+  private final List<Gateway> gateways;
+  private final List<HeldEpoch> held = new ArrayList<>();
+
+  Run(LoadOptions options, Testbed testbed) {
+    this.options = options;
+    this.testbed = testbed;
+    gateways = testbed.gateways();
+  }
+
+  Outcome call() throws SQLException, InterruptedException, ExecutionException {
+    Duration backlogAge = Duration.ofMillis(Math.ceilDiv(options.backlog * 1000, options.rate));
+    EventLoad.createTopics(
+        testbed.brokers(), PARTITIONS, backlogAge.plusSeconds(options.retentionSeconds));
+    execute(Scripts.sources(testbed.brokers()));
+    if (options.backlog == 0) {
+      execute(Scripts.views());
+    }
+    long startMillis = System.currentTimeMillis() - backlogAge.toMillis();
+    Schedule schedule = new Schedule(startMillis, options.rate, PARTITIONS);
+    Marketplace marketplace = new Marketplace(options.seed, schedule, options.population());
+    try (EventLoad events = EventLoad.start(marketplace, testbed.brokers());
+        EpochWatcher watcher = new EpochWatcher(gateways, PARTITIONS)) {
+      if (options.backlog > 0) {
+        createViewsOverBacklog(schedule, events, watcher);
+      }
+      return measure(marketplace, events, watcher);
+    } finally {
+      for (HeldEpoch epoch : held) {
+        epoch.close();
+      }
+    }
+  }
+
+  private void createViewsOverBacklog(Schedule schedule, EventLoad events, EpochWatcher watcher)
+      throws SQLException, InterruptedException {
+    while (events.behindMillis() > CAUGHT_UP_MILLIS) {
+      Thread.sleep(CAUGHT_UP_MILLIS);
+    }
+    long startMillis = System.currentTimeMillis();
+    Offsets backlog = Offsets.dueBy(schedule, startMillis);
+    execute(Scripts.views());
+    if (watcher.awaitIncluding(backlog, STANDSTILL)) {
+      double seconds = (System.currentTimeMillis() - startMillis) / 1e3;
+      System.out.println(
+          Report.format("All views took in %,d old events in %.1f s", backlog.events(), seconds));
+    }
+  }
+
+  private Outcome measure(Marketplace marketplace, EventLoad events, EpochWatcher watcher)
+      throws SQLException, InterruptedException {
+    Schedule schedule = marketplace.schedule();
+    Auditor auditor = new Auditor(gateways.reversed());
+    QueryResults results;
+    List<Tick> ticks;
+    long endMillis;
+    try (auditor;
+        QueryLoad queries =
+            new QueryLoad(
+                marketplace,
+                gateways,
+                options.queriesPerSecond(),
+                options.connections,
+                options.seed)) {
+      results = queries.results();
+      queries.start(Duration.ofSeconds(options.warmupSeconds), Duration.ofSeconds(options.seconds));
+      ticks = tickAway(schedule, events, watcher, results);
+      endMillis = events.finish();
+      queries.finish();
+    }
+    boolean drained = watcher.awaitIncluding(Offsets.dueBy(schedule, endMillis), STANDSTILL);
+    hold();
+    watcher.close();
+    System.out.println("Checking all tables at " + held.size() + " epochs");
+    List<Sighting> sightings = watcher.sightings();
+    Verdict verdict =
+        Checker.check(marketplace, sightings, results.samples(), auditor.audits(), held);
+    watcher.violations().forEach(verdict::addWrong);
+    List<String> failures =
+        Stream.concat(auditor.failures().stream(), watcher.failures().stream()).toList();
+    return new Outcome(
+        schedule, ticks, sightings, results, auditor.audits(), failures, drained, verdict);
+  }
+
+  /** Waits through the warm-up and the measured time, and returns the ticks of the latter. */
+  private List<Tick> tickAway(
+      Schedule schedule, EventLoad events, EpochWatcher watcher, QueryResults results)
+      throws SQLException, InterruptedException {
+    List<Tick> ticks = new ArrayList<>();
+    long startMillis = System.currentTimeMillis();
+    for (int second = 0; second <= options.warmupSeconds + options.seconds; second++) {
+      Thread.sleep(Math.max(0, startMillis + second * 1000L - System.currentTimeMillis()));
+      if (!testbed.deadNodes().isEmpty()) {
+        throw new IllegalStateException("these node processes died: " + testbed.deadNodes());
+      }
+      Offsets shown =
+          watcher.latest().map(Sighting::offsets).orElseGet(() -> Offsets.dueBy(schedule, 0));
+      long nowMillis = System.currentTimeMillis();
+      long lagMillis = Math.max(0, nowMillis - shown.completeUntilMillis(schedule));
+      ticks.add(
+          new Tick(
+              nowMillis, shown.events(), lagMillis, events.behindMillis(), testbed.engineUsage()));
+      if (second > 0 && second % PROGRESS_SECONDS == 0) {
+        Tick earlier = ticks.get(second - PROGRESS_SECONDS);
+        System.out.println(Report.progress(second, earlier, ticks.getLast(), results.takeRecent()));
+      }
+      for (int due = Collections.frequency(options.holdSeconds(), second); due > 0; due--) {
+        hold();
+      }
+    }
+    return ticks.subList(options.warmupSeconds, ticks.size());
+  }
+
+  private void hold() throws SQLException {
+    held.add(HeldEpoch.open(gateways.get(held.size() % gateways.size()), PARTITIONS));
+  }
+
+  private void execute(List<String> statements) throws SQLException {
+    try (Connection connection = gateways.getFirst().connect(DDL_PATIENCE);
+        Statement statement = connection.createStatement()) {
+      for (String sql : statements) {
+        statement.execute(sql);
+      }
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.tidemark.bench.marrowgate;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.tidemark.bench.watch.Usage;
+import io.tidemark.bench.wire.Gateway;
+import io.tidemark.testkit.FreePorts;
+import io.tidemark.testkit.KafkaBroker;
+import io.tidemark.testkit.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A broker and a cluster: started and cleared away here, unless the options name others. */
+final class Testbed implements AutoCloseable {
+  private static final int PORTS_PER_PROCESS = 10;
+  private static final long MIB_PER_ENGINE_CORE = 4096;
+  private static final int KAFKA_HEAP_MIB = 2048;
+
+  private final TestbedOptions options;
+  private final Path dir;
+  private final Path kafkaDir;
+  private @Nullable KafkaBroker broker;
+  private @Nullable LocalCluster cluster;
+  private boolean closed;
+
+  Testbed(TestbedOptions options) throws IOException {
+    this.options = options;
+    dir = newFolder(options.dir);
+    kafkaDir = options.kafkaDir == null ? dir.resolve("kafka") : newFolder(options.kafkaDir);
+  }
+
+  void start() {
+    // An interrupted run must not leave gigabytes behind.
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close, "clear-testbed"));
+    CpuSplit cpus = CpuSplit.of(options.engineCores);
+    cpus.leaveEngineCpus();
+    int port =
+        options.basePort > 0
+            ? options.basePort
+            : FreePorts.range(PORTS_PER_PROCESS * (options.nodes + 1));
+    if (options.brokers == null) {
+      int kafkaPort = port + PORTS_PER_PROCESS * options.nodes + 1;
+      Map<String, String> settings =
+          Map.of(
+              "num.network.threads", "6",
+              "socket.send.buffer.bytes", "-1",
+              "socket.receive.buffer.bytes", "-1");
+      broker =
+          KafkaBroker.start(
+              new KafkaBroker.Options(
+                  kafkaDir, kafkaPort, kafkaPort + 1, KAFKA_HEAP_MIB, null, settings));
+    }
+    if (options.gateways.isEmpty()) {
+      cluster =
+          LocalCluster.start(
+              dir.resolve("cluster"),
+              new LocalCluster.Options(
+                  options.nodes, port, memory(), options.shards, cpus.engine(), ""));
+    }
+  }
+
+  Path dir() {
+    return dir;
+  }
+
+  String brokers() {
+    return broker != null ? broker.address() : requireNonNull(options.brokers);
+  }
+
+  List<Gateway> gateways() {
+    if (cluster == null) {
+      return options.gateways.stream().map(Gateway::parse).toList();
+    }
+    return cluster.members().stream()
+        .filter(member -> member.sqlPort() > 0)
+        .map(member -> new Gateway("127.0.0.1", member.sqlPort()))
+        .toList();
+  }
+
+  Usage engineUsage() {
+    List<LocalCluster.Member> members = cluster == null ? List.of() : cluster.members();
+    return Usage.of(pids(), members.stream().map(LocalCluster.Member::dataDir).toList());
+  }
+
+  List<Long> deadNodes() {
+    return pids().stream().filter(pid -> ProcessHandle.of(pid).isEmpty()).toList();
+  }
+
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    if (broker != null) {
+      broker.kill();
+    }
+    delete(kafkaDir, _ -> true);
+    if (cluster != null) {
+      cluster.close();
+      for (LocalCluster.Member member : cluster.members()) {
+        delete(member.dataDir(), file -> !options.keep && !member.logFile().startsWith(file));
+      }
+    }
+  }
+
+  private List<Long> pids() {
+    return cluster == null
+        ? options.pids
+        : cluster.members().stream().flatMapToLong(m -> m.pid().stream()).boxed().toList();
+  }
+
+  private String memory() {
+    if (options.memory != null) {
+      return options.memory;
+    }
+    long machineMib =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    long allMib =
+        options.engineCores > 0 ? options.engineCores * MIB_PER_ENGINE_CORE : machineMib / 4;
+    return allMib / options.nodes + "m";
+  }
+
+  private static Path newFolder(Path parent) throws IOException {
+    return Files.createTempDirectory(Files.createDirectories(parent), "marrowgate-")
+        .toAbsolutePath();
+  }
+
+  private static void delete(Path folder, Predicate<Path> unwanted) {
+    if (!Files.exists(folder)) {
+      return;
+    }
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.filter(unwanted).toList().reversed()) {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

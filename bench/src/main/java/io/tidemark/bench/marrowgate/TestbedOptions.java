@@ -1,0 +1,66 @@
+package io.tidemark.bench.marrowgate;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Options that say where and on what a benchmark runs. */
+final class TestbedOptions {
+  @Option(names = "--nodes", description = "Node processes. Default: 3.")
+  int nodes = 3;
+
+  @Option(
+      names = "--engine-cores",
+      description = "Confines all nodes to this many CPUs, and Kafka and the load to the others.")
+  int engineCores;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description =
+          "Each node's budget. Default: a share of 4 GiB for each engine core, or else of a"
+              + " quarter of the machine's memory.")
+  @Nullable String memory;
+
+  @Option(names = "--shards", description = "Default: 256.")
+  int shards = 256;
+
+  @Option(
+      names = "--dir",
+      description = "Where to make the run's folder. Default: the system's temporary folder.")
+  Path dir = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(
+      names = "--kafka-dir",
+      description = "Where to make the broker's folder, such as /dev/shm. Default: as --dir.")
+  @Nullable Path kafkaDir;
+
+  @Option(names = "--keep", description = "Keeps the nodes' data. Their logs are always kept.")
+  boolean keep;
+
+  @Option(
+      names = "--base-port",
+      description = "The first of 10 ports for each node, and 10 for Kafka. Default: free ones.")
+  int basePort;
+
+  @Option(
+      names = "--brokers",
+      paramLabel = "HOST:PORT",
+      description = "Uses this Kafka, which must not have the three topics yet.")
+  @Nullable String brokers;
+
+  @Option(
+      names = "--gateways",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "Uses this cluster, which must not have the sources and views yet.")
+  List<String> gateways = new ArrayList<>();
+
+  @Option(
+      names = "--pids",
+      split = ",",
+      description = "With --gateways: the node processes whose CPU and memory to report.")
+  List<Long> pids = new ArrayList<>();
+}

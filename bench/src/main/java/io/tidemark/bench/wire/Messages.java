@@ -1,0 +1,66 @@
+package io.tidemark.bench.wire;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** Writes a client's messages. Parameters and results are text. */
+public final class Messages {
+  private static final int PROTOCOL_3_0 = 3 << 16;
+
+  private Messages() {}
+
+  static void startup(ByteBuf out) {
+    int start = out.writerIndex();
+    out.writeInt(0).writeInt(PROTOCOL_3_0);
+    for (String word : List.of("user", Gateway.ACCOUNT, "database", Gateway.ACCOUNT, "")) {
+      string(out, word);
+    }
+    end(out, start);
+  }
+
+  /** Prepares a statement with one parameter. A {@link #sync} must follow. */
+  public static void parse(ByteBuf out, String name, String sql, int parameterType) {
+    int start = begin(out, 'P');
+    string(out, name);
+    string(out, sql);
+    end(out.writeShort(1).writeInt(parameterType), start);
+  }
+
+  /** Runs a prepared statement with one parameter. */
+  public static void execute(ByteBuf out, String name, String parameter) {
+    int start = begin(out, 'B');
+    string(out, "");
+    string(out, name);
+    out.writeShort(0).writeShort(1).writeInt(parameter.length());
+    out.writeCharSequence(parameter, StandardCharsets.US_ASCII);
+    end(out.writeShort(0), start);
+    start = begin(out, 'E');
+    string(out, "");
+    end(out.writeInt(0), start);
+    sync(out);
+  }
+
+  public static void query(ByteBuf out, String sql) {
+    int start = begin(out, 'Q');
+    string(out, sql);
+    end(out, start);
+  }
+
+  public static void sync(ByteBuf out) {
+    end(out, begin(out, 'S'));
+  }
+
+  private static int begin(ByteBuf out, char type) {
+    return out.writeByte(type).writeInt(0).writerIndex() - Integer.BYTES;
+  }
+
+  private static void end(ByteBuf out, int start) {
+    out.setInt(start, out.writerIndex() - start);
+  }
+
+  private static void string(ByteBuf out, String text) {
+    out.writeCharSequence(text, StandardCharsets.UTF_8);
+    out.writeByte(0);
+  }
+}

@@ -1,0 +1,5 @@
+/** A lean, non-blocking PostgreSQL client. */
+@NullMarked
+package io.tidemark.bench.wire;
+
+import org.jspecify.annotations.NullMarked;
