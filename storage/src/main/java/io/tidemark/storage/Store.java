@@ -31,6 +31,9 @@ public interface Store extends AutoCloseable {
    */
   void retain(Retention retention);
 
+  Usage usage();
+
+  /** Frees the memory and the files. What was not synced may be lost. */
   @Override
   void close();
 }

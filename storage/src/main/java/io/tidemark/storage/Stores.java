@@ -1,0 +1,20 @@
+package io.tidemark.storage;
+
+import io.tidemark.runtime.Platform;
+import io.tidemark.storage.node.NodeStore;
+
+/** Opens stores. */
+public final class Stores {
+  private Stores() {}
+
+  /**
+   * Loads the copies in the node's folder {@code shards}, and returns when they are readable.
+   *
+   * @param memoryBudgetBytes sizes the log that is allowed before compaction. All rows are held in
+   *     memory, and a store that outgrows its budget logs a warning.
+   * @throws StorageFailure if the disk cannot be read or written
+   */
+  public static Store open(Platform platform, long memoryBudgetBytes) {
+    return NodeStore.open(platform, memoryBudgetBytes);
+  }
+}

@@ -1,0 +1,72 @@
+package io.tidemark.storage.file;
+
+import io.tidemark.runtime.Disk;
+import io.tidemark.storage.StorageFailure;
+import io.tidemark.storage.format.FrameFile;
+import io.tidemark.types.Stamp;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The log as it was when this was opened, even if its files are deleted later. */
+public final class LogReader implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
+
+  private final NavigableMap<Long, FrameFile> files = new TreeMap<>();
+
+  LogReader(Disk folder, List<Long> fileStarts) {
+    for (long start : fileStarts) {
+      files.put(start, new FrameFile(folder, FileKind.LOG.fileName(start)));
+    }
+  }
+
+  /**
+   * Returns a copy's delta from a position, or null if it is deleted, damaged or not that delta.
+   */
+  public LogRecord.@Nullable Append find(long position, long copy, Stamp stamp) {
+    Map.Entry<Long, FrameFile> file = files.floorEntry(position);
+    if (file == null) {
+      return null;
+    }
+    try {
+      LogRecord record = LogRecord.read(file.getValue().readAt(position - file.getKey()));
+      return record instanceof LogRecord.Append append
+              && append.copy() == copy
+              && append.stamp().equals(stamp)
+          ? append
+          : null;
+    } catch (StorageFailure _) {
+      return null;
+    }
+  }
+
+  /** Hands over all records with their positions. Damage ends a file, but not the log. */
+  public void forEach(ObjLongConsumer<LogRecord> action) {
+    files.forEach((start, file) -> {
+      while (file.hasNext()) {
+        long position = start + file.position();
+        LogRecord record;
+        try {
+          record = LogRecord.read(file.next());
+        } catch (StorageFailure e) {
+          LOG.info(
+              "Skipping the rest of {}, as after a crash: {}",
+              FileKind.LOG.fileName(start),
+              e.getMessage());
+          return;
+        }
+        action.accept(record, position);
+      }
+    });
+  }
+
+  @Override
+  public void close() {
+    files.values().forEach(FrameFile::close);
+  }
+}

@@ -1,0 +1,65 @@
+package io.tidemark.storage.file;
+
+import io.tidemark.storage.format.Frame;
+import io.tidemark.storage.format.Input;
+import io.tidemark.storage.format.Output;
+import io.tidemark.storage.shard.Horizon;
+import io.tidemark.types.Stamp;
+import java.util.Arrays;
+
+/** Something that happened to one copy. The copies on a node share one log. */
+public sealed interface LogRecord {
+  /** Returns the id of the copy, which is new each time that a shard is created or replaced. */
+  long copy();
+
+  /**
+   * A delta that became the head.
+   *
+   * @param previous the position of the predecessor's record
+   * @param horizon how far the copy had been collected, so that a replay keeps no more than it did
+   */
+  record Append(
+      long copy, long previous, Stamp predecessor, Stamp stamp, Horizon horizon, byte[] changes)
+      implements LogRecord {
+    /** Returns this record as it is when it follows one at another position. */
+    public Append after(long position) {
+      return new Append(copy, position, predecessor, stamp, horizon, changes);
+    }
+  }
+
+  /** The deltas after the epoch were discarded. */
+  record RollBack(long copy, long epoch) implements LogRecord {}
+
+  /** Writes the record as a frame. */
+  default void writeTo(Output out) {
+    int start = Frame.LOG_RECORD.begin(out);
+    out.number(copy());
+    switch (this) {
+      case RollBack rollBack -> out.number(0).number(rollBack.epoch());
+      case Append append -> {
+        out.number(1).number(append.previous()).stamp(append.predecessor()).stamp(append.stamp());
+        out.number(append.horizon().epoch()).number(append.horizon().pins().length);
+        for (long pin : append.horizon().pins()) {
+          out.number(pin);
+        }
+        out.bytes(append.changes());
+      }
+    }
+    Frame.end(out, start);
+  }
+
+  static LogRecord read(byte[] frame) {
+    Input in = Frame.LOG_RECORD.open(frame);
+    long copy = in.number();
+    return in.number() == 0
+        ? new RollBack(copy, in.number())
+        : new Append(copy, in.number(), in.stamp(), in.stamp(), readHorizon(in), in.bytes());
+  }
+
+  private static Horizon readHorizon(Input in) {
+    long epoch = in.number();
+    long[] pins = new long[in.smallNumber()];
+    Arrays.setAll(pins, _ -> in.number());
+    return new Horizon(epoch, pins);
+  }
+}

@@ -1,0 +1,165 @@
+package io.tidemark.storage.file;
+
+import io.tidemark.runtime.Disk;
+import io.tidemark.storage.StorageFailure;
+import io.tidemark.storage.format.Frame;
+import io.tidemark.storage.format.FrameFile;
+import io.tidemark.storage.format.Input;
+import io.tidemark.storage.format.Output;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The file that names each copy's base. It alone decides which files are deleted, and deletes them
+ * only after a version that no longer needs them is durable. Safe from any thread.
+ */
+public final class Manifest {
+  private static final Logger LOG = LoggerFactory.getLogger(Manifest.class);
+  private static final String NAME = "manifest";
+  private static final String DRAFT = "manifest.draft";
+
+  private final Disk folder;
+  private final Log log;
+  private final Object saveLock = new Object();
+  private final Map<Integer, Base> bases = new TreeMap<>();
+  private final List<Long> obsoleteSegments = new ArrayList<>();
+  private long lastId;
+  private long copyChanges;
+  private long savedCopyChanges;
+
+  private Manifest(Disk folder, List<Base> stored) {
+    this.folder = folder;
+    this.log = new Log(folder, stored.stream().mapToLong(Base::logPosition).max().orElse(0));
+    NavigableSet<Long> orphans = FileKind.SEGMENT.list(folder);
+    lastId = orphans.isEmpty() ? 0 : orphans.last();
+    for (Base base : stored) {
+      bases.put(base.shard(), base);
+      orphans.remove(base.segment());
+      lastId = Math.max(lastId, Math.max(base.copy(), base.segment()));
+    }
+    obsoleteSegments.addAll(orphans);
+  }
+
+  /** Reads the manifest and opens the log. A damaged manifest names no copies. */
+  public static Manifest open(Disk folder) {
+    // A killed process may have left a rename that a power cut would still undo.
+    folder.syncFolder();
+    List<Base> stored = new ArrayList<>();
+    if (folder.list().contains(NAME)) {
+      try (FrameFile file = new FrameFile(folder, NAME)) {
+        Input in = Frame.MANIFEST.open(file.next());
+        while (in.hasMore()) {
+          stored.add(new Base(in.smallNumber(), in.number(), in.number(), in.stamp(), in.number()));
+        }
+      } catch (StorageFailure e) {
+        LOG.error(
+            "The manifest is damaged, so this node starts without copies: {}", e.getMessage());
+      }
+    }
+    return new Manifest(folder, stored);
+  }
+
+  public Log log() {
+    return log;
+  }
+
+  /** Returns an id for a copy or a segment. */
+  public synchronized long newId() {
+    return ++lastId;
+  }
+
+  public synchronized List<Base> bases() {
+    return List.copyOf(bases.values());
+  }
+
+  /** Names a new copy, in place of any other of its shard. */
+  public synchronized void add(Base base) {
+    retire(bases.put(base.shard(), base));
+    copyChanges++;
+  }
+
+  public synchronized void remove(int shard) {
+    retire(bases.remove(shard));
+    copyChanges++;
+  }
+
+  /** Gives a copy a later base, unless the copy has been removed or replaced meanwhile. */
+  public synchronized void advance(Base base) {
+    retire(find(base.shard(), base.copy()) == null ? base : bases.put(base.shard(), base));
+  }
+
+  /** Passes a copy's base, or null if it is gone, to an action during which no file is deleted. */
+  public void withBase(int shard, long copy, Consumer<@Nullable Base> action) {
+    synchronized (saveLock) {
+      action.accept(find(shard, copy));
+    }
+  }
+
+  /** Saves if a copy was added or removed. A later base can wait: the earlier one is as good. */
+  public void saveIfCopiesChanged() {
+    if (copiesChanged()) {
+      save();
+    }
+  }
+
+  /** Makes the manifest durable, and deletes the files that it no longer needs. */
+  public void save() {
+    synchronized (saveLock) {
+      Output out = new Output();
+      List<Long> obsolete;
+      long changes;
+      long oldestPosition = log.end();
+      synchronized (this) {
+        Frame.MANIFEST.begin(out);
+        for (Base base : bases.values()) {
+          out.number(base.shard()).number(base.copy()).number(base.segment());
+          out.stamp(base.stamp()).number(base.logPosition());
+          oldestPosition = Math.min(oldestPosition, base.logPosition());
+        }
+        Frame.end(out, 0);
+        obsolete = List.copyOf(obsoleteSegments);
+        obsoleteSegments.clear();
+        changes = copyChanges;
+      }
+      replaceFile(out);
+      synchronized (this) {
+        savedCopyChanges = changes;
+      }
+      obsolete.forEach(id -> folder.delete(FileKind.SEGMENT.fileName(id)));
+      log.deleteBefore(oldestPosition);
+    }
+  }
+
+  private void replaceFile(Output contents) {
+    try (Disk.File file = folder.create(DRAFT)) {
+      contents.drainTo(file);
+      file.sync();
+    }
+    // Otherwise a power cut could keep the rename and lose a new segment that it names.
+    folder.syncFolder();
+    folder.rename(DRAFT, NAME);
+    folder.syncFolder();
+  }
+
+  private synchronized boolean copiesChanged() {
+    return copyChanges != savedCopyChanges;
+  }
+
+  private synchronized @Nullable Base find(int shard, long copy) {
+    Base base = bases.get(shard);
+    return base != null && base.copy() == copy ? base : null;
+  }
+
+  private void retire(@Nullable Base base) {
+    if (base != null && base.hasSegment()) {
+      obsoleteSegments.add(base.segment());
+    }
+  }
+}

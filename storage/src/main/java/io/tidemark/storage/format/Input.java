@@ -1,0 +1,60 @@
+package io.tidemark.storage.format;
+
+import io.tidemark.storage.TableId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.Stamp;
+import io.tidemark.types.codec.Varints;
+import java.util.Arrays;
+
+/** Reads what {@link Output} wrote. The bytes have passed a checksum and are trusted. */
+public final class Input {
+  final byte[] data;
+  int at;
+  private final int end;
+
+  Input(byte[] data, int at, int end) {
+    this.data = data;
+    this.at = at;
+    this.end = end;
+  }
+
+  public byte[] array() {
+    return data;
+  }
+
+  public int position() {
+    return at;
+  }
+
+  public void seek(int position) {
+    at = position;
+  }
+
+  public boolean hasMore() {
+    return at < end;
+  }
+
+  public long number() {
+    long value = Varints.read(data, at);
+    at = Varints.skip(data, at);
+    return value;
+  }
+
+  public int smallNumber() {
+    return (int) number();
+  }
+
+  public Stamp stamp() {
+    return new Stamp(number(), number());
+  }
+
+  public TableId table() {
+    return new TableId(new RelationId(smallNumber()), smallNumber(), number() != 0);
+  }
+
+  public byte[] bytes() {
+    int length = smallNumber();
+    at += length;
+    return Arrays.copyOfRange(data, at - length, at);
+  }
+}

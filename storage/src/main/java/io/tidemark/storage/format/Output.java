@@ -1,0 +1,81 @@
+package io.tidemark.storage.format;
+
+import io.tidemark.runtime.Disk;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.Stamp;
+import io.tidemark.types.codec.Varints;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** A growable buffer to encode into. {@link Input} reads it back. */
+public final class Output {
+  private static final int INITIAL_BYTES = 64;
+  private static final int MAX_IDLE_BYTES = 4 << 20;
+
+  byte[] data = new byte[INITIAL_BYTES];
+  int size;
+
+  public int size() {
+    return size;
+  }
+
+  public Output number(long value) {
+    reserve(Varints.MAX_BYTES);
+    size = Varints.write(data, size, value);
+    return this;
+  }
+
+  public Output stamp(Stamp stamp) {
+    return number(stamp.generation()).number(stamp.epoch());
+  }
+
+  public Output table(TableId table) {
+    return number(table.relation().value()).number(table.part()).number(table.ordered() ? 1 : 0);
+  }
+
+  /** Writes a length and that many bytes. */
+  public Output bytes(byte[] bytes) {
+    number(bytes.length).reserve(bytes.length);
+    System.arraycopy(bytes, 0, data, size, bytes.length);
+    size += bytes.length;
+    return this;
+  }
+
+  /** Writes a length and that many bytes from off the heap, where they are padded to words. */
+  public void bytes(long address, int length) {
+    number(length).reserve(Words.padded(length));
+    Words.load(address, length, data, size);
+    size += length;
+  }
+
+  /** Forgets all that was written after the buffer had this size. */
+  public void rewind(int size) {
+    this.size = size;
+  }
+
+  public void clear() {
+    size = 0;
+    if (data.length > MAX_IDLE_BYTES) {
+      data = new byte[INITIAL_BYTES];
+    }
+  }
+
+  /** Returns the contents, and clears the buffer. */
+  public byte[] take() {
+    byte[] contents = Arrays.copyOf(data, size);
+    clear();
+    return contents;
+  }
+
+  /** Appends the contents to the file, and clears the buffer. */
+  public void drainTo(Disk.File file) {
+    file.append(ByteBuffer.wrap(data, 0, size));
+    clear();
+  }
+
+  void reserve(int bytes) {
+    if (bytes > data.length - size) {
+      data = Arrays.copyOf(data, Math.max(Math.addExact(size, bytes), data.length * 2));
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.tidemark.storage.memory;
+
+import java.util.Arrays;
+
+/**
+ * Memory that is taken at one end and freed from the other. A record never moves, and its position
+ * is higher than that of any before it: a block's number and an offset in that block.
+ */
+public final class Tape {
+  private static final int OFFSET_BITS = 16;
+  private static final int MAX_BLOCK_BYTES = 1 << OFFSET_BITS;
+
+  private final Memory memory;
+  private long[] addresses = new long[2];
+  private long[] sizes = new long[2];
+  private int blocks;
+  private long firstBlock;
+  private long end;
+  private int room;
+  private long heldBytes;
+
+  /** Starts at a position that is a multiple of 64 KiB. */
+  public Tape(Memory memory, long start) {
+    this.memory = memory;
+    this.firstBlock = start >>> OFFSET_BITS;
+    this.end = start;
+  }
+
+  /** Returns the position of a new record of this many contiguous bytes. */
+  public long append(int bytes) {
+    if (bytes > room) {
+      addBlock(bytes);
+      // A record that is larger than the span of a block's positions has the block to itself.
+      bytes = Math.min(bytes, room);
+    }
+    long position = end;
+    end += bytes;
+    room -= bytes;
+    return position;
+  }
+
+  public long address(long position) {
+    int block = (int) ((position >>> OFFSET_BITS) - firstBlock);
+    return addresses[block] + (position & (MAX_BLOCK_BYTES - 1));
+  }
+
+  /** Returns a position after all records so far, and not after any later one. */
+  public long end() {
+    return end;
+  }
+
+  public long heldBytes() {
+    return heldBytes;
+  }
+
+  /** Frees the blocks that hold only records before the position. */
+  public void trim(long position) {
+    int count = position == end ? blocks : (int) ((position >>> OFFSET_BITS) - firstBlock);
+    if (count <= 0) {
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      memory.free(addresses[i], sizes[i]);
+      heldBytes -= sizes[i];
+    }
+    blocks -= count;
+    firstBlock += count;
+    room = blocks == 0 ? 0 : room;
+    System.arraycopy(addresses, count, addresses, 0, blocks);
+    System.arraycopy(sizes, count, sizes, 0, blocks);
+  }
+
+  public void free() {
+    trim(end);
+  }
+
+  private void addBlock(int bytes) {
+    if (blocks == addresses.length) {
+      addresses = Arrays.copyOf(addresses, blocks * 2);
+      sizes = Arrays.copyOf(sizes, blocks * 2);
+    }
+    long size = Memory.blockBytes(Math.max(bytes, Math.min(heldBytes / 4, MAX_BLOCK_BYTES)));
+    addresses[blocks] = memory.allocate(size);
+    sizes[blocks] = size;
+    heldBytes += size;
+    end = (firstBlock + blocks++) << OFFSET_BITS;
+    room = (int) Math.min(size, MAX_BLOCK_BYTES);
+  }
+}

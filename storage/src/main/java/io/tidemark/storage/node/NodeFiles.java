@@ -1,0 +1,129 @@
+package io.tidemark.storage.node;
+
+import io.tidemark.runtime.Disk;
+import io.tidemark.runtime.Loop;
+import io.tidemark.storage.StorageFailure;
+import io.tidemark.storage.file.Log;
+import io.tidemark.storage.file.LogRecord;
+import io.tidemark.storage.file.Manifest;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's files, and their group commit. After one failed write nothing is written or confirmed
+ * again, because what the disk then holds is unknown.
+ */
+final class NodeFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeFiles.class);
+  private static final int MAX_QUEUED_BYTES = 1 << 20;
+
+  final Disk folder;
+  final Manifest manifest;
+  final Log log;
+
+  private final Loop loop;
+  private final ReentrantReadWriteLock closing = new ReentrantReadWriteLock();
+  private final AtomicBoolean writeIsScheduled = new AtomicBoolean();
+  private final AtomicReference<@Nullable StorageFailure> failure = new AtomicReference<>();
+  private final List<CompletableFuture<Void>> waiting = new ArrayList<>();
+
+  NodeFiles(Disk folder, Loop loop) {
+    this.folder = folder;
+    this.manifest = Manifest.open(folder);
+    this.log = manifest.log();
+    this.loop = loop;
+  }
+
+  /** Queues a record, and returns its position. */
+  long append(LogRecord record) {
+    long position = log.append(record);
+    if (failure.get() != null) {
+      log.discardQueue();
+    } else if (log.queuedBytes() >= MAX_QUEUED_BYTES
+        && writeIsScheduled.compareAndSet(false, true)) {
+      loop.execute(() -> {
+        writeIsScheduled.set(false);
+        attempt(log::write);
+      });
+    }
+    return position;
+  }
+
+  CompletableFuture<Void> sync() {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    synchronized (waiting) {
+      waiting.add(done);
+      if (waiting.size() == 1) {
+        loop.execute(this::syncForAllWaiting);
+      }
+    }
+    return done;
+  }
+
+  /**
+   * Runs work that writes, and throws {@link StorageFailure} if this or any earlier write failed.
+   */
+  void write(Runnable work) {
+    StorageFailure failed = attempt(work);
+    if (failed != null) {
+      throw failed;
+    }
+  }
+
+  /** As {@link #write}, but returns the failure. */
+  @Nullable StorageFailure attempt(Runnable work) {
+    closing.readLock().lock();
+    try {
+      if (failure.get() == null) {
+        work.run();
+      }
+    } catch (UncheckedIOException e) {
+      if (failure.compareAndSet(
+          null, new StorageFailure("the store's disk failed: " + e.getMessage(), e))) {
+        LOG.error("The store takes no more writes, because its disk failed", e);
+      }
+    } finally {
+      closing.readLock().unlock();
+    }
+    return failure.get();
+  }
+
+  /** Waits for writes that have begun, so that another store may then open the folder. */
+  void close() {
+    failure.compareAndSet(null, new StorageFailure("the store is closed", null));
+    closing.writeLock().lock();
+    try {
+      log.close();
+    } finally {
+      closing.writeLock().unlock();
+    }
+  }
+
+  private void syncForAllWaiting() {
+    List<CompletableFuture<Void>> batch;
+    synchronized (waiting) {
+      batch = List.copyOf(waiting);
+      waiting.clear();
+    }
+    StorageFailure failed =
+        attempt(() -> {
+          log.sync();
+          manifest.saveIfCopiesChanged();
+        });
+    for (CompletableFuture<Void> done : batch) {
+      if (failed == null) {
+        done.complete(null);
+      } else {
+        done.completeExceptionally(failed);
+      }
+    }
+  }
+}

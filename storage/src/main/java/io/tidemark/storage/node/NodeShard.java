@@ -1,0 +1,67 @@
+package io.tidemark.storage.node;
+
+import io.tidemark.storage.Delta;
+import io.tidemark.storage.Shard;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.shard.Epoch;
+import io.tidemark.storage.shard.ShardState;
+import io.tidemark.types.Stamp;
+import org.jspecify.annotations.Nullable;
+
+/** A shard as its users see it. An import of the whole shard puts another copy behind it. */
+final class NodeShard implements Shard {
+  private final NodeStore store;
+  volatile Copy copy;
+
+  NodeShard(NodeStore store, Copy copy) {
+    this.store = store;
+    this.copy = copy;
+  }
+
+  @Override
+  public Stamp head() {
+    return copy.state.head().stamp();
+  }
+
+  @Override
+  public ShardWriter writer() {
+    return copy.state.writer();
+  }
+
+  @Override
+  public Delta seal(Stamp stamp) {
+    return copy.seal(stamp, store.retention());
+  }
+
+  @Override
+  public void apply(Delta delta) {
+    copy.apply(delta, store.retention());
+  }
+
+  @Override
+  public void rollBackTo(long epoch) {
+    copy.rollBackTo(epoch, store.retention());
+  }
+
+  @Override
+  public @Nullable ShardReader snapshot(Stamp committed) {
+    ShardState state = copy.state;
+    Epoch epoch = state.find(committed);
+    return epoch == null ? null : state.reader(epoch);
+  }
+
+  @Override
+  public Export export(Stamp theirHead, Stamp committed) {
+    Copy source = copy;
+    boolean theyAreAhead =
+        theirHead.epoch() > committed.epoch() && source.state.find(theirHead) != null;
+    return new Exporter(
+        store.files, source, theirHead, source.committedFrom(theyAreAhead ? theirHead : committed));
+  }
+
+  @Override
+  public Import beginImport() {
+    return new Importer(store, this);
+  }
+}

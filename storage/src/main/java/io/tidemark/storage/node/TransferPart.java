@@ -1,0 +1,21 @@
+package io.tidemark.storage.node;
+
+import com.google.common.collect.ImmutableList;
+
+/** The chunks of an export, each a frame that starts with its code. */
+enum TransferPart {
+  /** The copy starts again from nothing. */
+  EMPTY,
+
+  /** Frames of a segment. The copy starts again from that segment, once all of it is there. */
+  SEGMENT,
+
+  /** Records of the log. */
+  DELTAS,
+
+  /** The stamp at which the copy must now be. */
+  END;
+
+  /** The order is part of the format. */
+  static final ImmutableList<TransferPart> BY_CODE = ImmutableList.copyOf(values());
+}

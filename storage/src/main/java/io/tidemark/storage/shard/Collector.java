@@ -1,0 +1,125 @@
+package io.tidemark.storage.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.storage.table.Key;
+import io.tidemark.storage.table.Row;
+import io.tidemark.storage.table.RowMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Frees what no readable epoch sees. Its caller holds the monitor of the tables. */
+final class Collector {
+  private final Tables tables;
+  private final Chain chain;
+
+  Collector(Tables tables, Chain chain) {
+    this.tables = tables;
+    this.chain = chain;
+  }
+
+  /** Moves the horizon and releases pins, and tells whether any epoch became unreadable. */
+  boolean collect(Horizon target) {
+    if (target.epoch() < chain.horizon().number()) {
+      return false;
+    }
+    List<Epoch> pins = chain.pins();
+    List<Epoch> passed = chain.between(chain.horizon().number(), target.epoch());
+    Epoch newestPin = null;
+    for (Epoch pin : pins) {
+      newestPin = keepOrDiscard(pin, target, newestPin);
+    }
+    for (Epoch epoch : passed) {
+      newestPin = keepOrDiscard(chain.horizon(), target, newestPin);
+      for (UndoRun run : epoch.runs) {
+        retire(run, newestPin);
+      }
+      epoch.runs = List.of();
+      chain.moveHorizon(epoch);
+    }
+    if (!passed.isEmpty()) {
+      tables.excludingReaders(() -> tables.undo.trim(chain.horizon().mark));
+    }
+    return !passed.isEmpty() || pins.stream().anyMatch(pin -> pin.gone);
+  }
+
+  /** Replaces each map that is mostly waste with a copy. Readers pause only for the swap. */
+  boolean repack() {
+    List<Epoch> pins = chain.pins();
+    boolean shrunk = false;
+    for (Table table : tables.all()) {
+      if (table.rows.isSparse()) {
+        repackRows(table);
+      }
+      History history = table.history;
+      if (history != null && (!history.isSeenBy(pins) || history.isStale(pins))) {
+        repackHistory(table, history, pins);
+        shrunk = true;
+      }
+    }
+    return shrunk;
+  }
+
+  private @Nullable Epoch keepOrDiscard(Epoch epoch, Horizon target, @Nullable Epoch newestPin) {
+    if (target.keeps(epoch)) {
+      epoch.pinned = true;
+      return epoch;
+    }
+    chain.discard(epoch);
+    return newestPin;
+  }
+
+  /** Saves what pins see of a run, and removes the tombstones that it left. */
+  private void retire(UndoRun run, @Nullable Epoch newestPin) {
+    Table table = run.table;
+    if (table.dropped) {
+      return;
+    }
+    if (newestPin != null) {
+      keepForPins(table, tables.undo.olderThan(newestPin.mark, run, false), newestPin);
+    }
+    RowMap rows = table.rows;
+    tables.edit(
+        rows,
+        run.deletions(),
+        (slot, key, position) -> {
+          if (slot >= 0 && Row.version(rows.row(slot)) == position) {
+            rows.remove(slot, key);
+          }
+        });
+  }
+
+  private void keepForPins(Table table, long[] positions, Epoch newestPin) {
+    if (positions.length == 0) {
+      return;
+    }
+    if (table.history == null) {
+      tables.excludingReaders(() -> table.history = new History(tables.memory, table.id, 0));
+    }
+    History history = requireNonNull(table.history);
+    tables.edit(
+        history.rows,
+        positions,
+        (slot, key, position) ->
+            history.addCopy(slot, key, tables.undo.entry(position), position, newestPin));
+  }
+
+  private void repackRows(Table table) {
+    RowMap sparse = table.rows;
+    RowMap packed = new RowMap(tables.memory, table.id, sparse.size());
+    Key key = packed.newKey();
+    sparse.forEach(
+        row -> Row.copy(row, packed.add(packed.seek(key.setFrom(row)), key, Row.bytes(row))));
+    tables.excludingReaders(() -> table.rows = packed);
+    sparse.free();
+  }
+
+  private void repackHistory(Table table, History stale, List<Epoch> pins) {
+    History kept = stale.isSeenBy(pins) ? new History(tables.memory, table.id, 0) : null;
+    if (kept != null) {
+      stale.copyTo(kept, pins);
+    }
+    tables.excludingReaders(() -> table.history = kept);
+    stale.rows.free();
+  }
+}

@@ -1,0 +1,41 @@
+package io.tidemark.storage.shard;
+
+import io.tidemark.types.Stamp;
+import java.util.List;
+
+/**
+ * One state in a copy's chain. It sees the versions of rows that are below its mark, which is where
+ * the undo log ended when it was sealed.
+ */
+public final class Epoch {
+  public static final long NOT_LOGGED = -1;
+
+  final Stamp stamp;
+  final long mark;
+
+  /** What it takes to undo this epoch. Emptied once the horizon reaches it. */
+  List<UndoRun> runs;
+
+  /** Set before any memory that only this epoch needs is changed. */
+  volatile boolean gone;
+
+  /** Set before the horizon passes it, from when on some of its rows are in the histories. */
+  volatile boolean pinned;
+
+  /** Where the node's log holds this epoch's delta. It belongs to whoever writes that log. */
+  public long logPosition = NOT_LOGGED;
+
+  Epoch(Stamp stamp, long mark, List<UndoRun> runs) {
+    this.stamp = stamp;
+    this.mark = mark;
+    this.runs = runs;
+  }
+
+  public Stamp stamp() {
+    return stamp;
+  }
+
+  long number() {
+    return stamp.epoch();
+  }
+}

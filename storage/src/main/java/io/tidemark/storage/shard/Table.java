@@ -1,0 +1,73 @@
+package io.tidemark.storage.shard;
+
+import io.tidemark.storage.TableId;
+import io.tidemark.storage.memory.Memory;
+import io.tidemark.storage.table.Key;
+import io.tidemark.storage.table.Row;
+import io.tidemark.storage.table.RowMap;
+import org.jspecify.annotations.Nullable;
+
+/** One table's newest rows, tombstones included, and the older ones that pins keep. */
+final class Table {
+  final TableId id;
+  RowMap rows;
+  @Nullable History history;
+
+  /** Bytes of the newest keys and values. */
+  long liveBytes;
+
+  /** Set when its memory is freed. The undo log may still have runs that name it. */
+  boolean dropped;
+
+  Table(Memory memory, TableId id, int expectedRows) {
+    this.id = id;
+    this.rows = new RowMap(memory, id, expectedRows);
+  }
+
+  /**
+   * Gives a key a new version, and returns its row for the caller to fill in the value. The old row
+   * is then the undo log's entry at that version.
+   *
+   * @param slot what a search for the key returned
+   */
+  long change(int slot, Key key, int valueLength, UndoLog undo) {
+    int bytes = Row.bytes(key.length(), valueLength);
+    long row = slot < 0 ? rows.add(slot, key, bytes) : rows.row(slot);
+    long version = undo.save(this, row, valueLength == Row.DELETED);
+    liveBytes -= Row.dataBytes(row);
+    if (slot >= 0 && Row.bytes(row) != bytes) {
+      row = rows.move(slot, key, bytes);
+    }
+    Row.setVersion(row, version);
+    Row.setValueLength(row, valueLength);
+    liveBytes += Row.dataBytes(row);
+    return row;
+  }
+
+  /** Adds a row from a segment, and returns it for the caller to fill in the value. */
+  long load(Key key, int valueLength, long version) {
+    long row = rows.add(rows.seek(key), key, Row.bytes(key.length(), valueLength));
+    Row.setVersion(row, version);
+    Row.setValueLength(row, valueLength);
+    liveBytes += Row.dataBytes(row);
+    return row;
+  }
+
+  /** Puts back an entry of the undo log. */
+  void restore(int slot, Key key, long entry, long horizonMark) {
+    liveBytes += Row.dataBytes(entry) - Row.dataBytes(rows.row(slot));
+    if (Row.isDeleted(entry) && Row.version(entry) < horizonMark) {
+      rows.remove(slot, key);
+    } else {
+      Row.copy(entry, rows.move(slot, key, Row.bytes(entry)));
+    }
+  }
+
+  void free() {
+    dropped = true;
+    rows.free();
+    if (history != null) {
+      history.rows.free();
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package io.tidemark.storage.shard;
+
+import io.tidemark.storage.EpochGone;
+import io.tidemark.storage.StorageFailure;
+import io.tidemark.storage.TableId;
+import io.tidemark.storage.memory.Memory;
+import io.tidemark.storage.table.Key;
+import io.tidemark.storage.table.Probes;
+import io.tidemark.storage.table.Row;
+import io.tidemark.storage.table.RowMap;
+import io.tidemark.types.BytesVector;
+import java.lang.ref.Reference;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's memory, and the two locks that guard it. Whoever changes it holds this object's
+ * monitor, and may then read freely. For the moments of each change it also excludes readers, who
+ * hold the shared lock for one small batch at a time.
+ */
+final class Tables {
+  /** Changes the row or slot that belongs to one entry of the undo log. */
+  interface Edit {
+    void apply(int slot, Key key, long position);
+  }
+
+  final int shard;
+  final Memory memory;
+  final UndoLog undo;
+
+  private final StampedLock lock = new StampedLock();
+  private final Map<TableId, Table> byId = new LinkedHashMap<>();
+  private boolean closed;
+
+  Tables(int shard, Memory memory, long horizonMark) {
+    this.shard = shard;
+    this.memory = memory;
+    this.undo = new UndoLog(memory, horizonMark);
+  }
+
+  /** Takes the shared lock, and returns what {@link #endRead} needs. */
+  long beginRead(Epoch epoch) {
+    long ticket = lock.readLock();
+    if (closed || epoch.gone) {
+      lock.unlockRead(ticket);
+      throw new EpochGone("this copy of shard %d no longer holds %s".formatted(shard, epoch.stamp));
+    }
+    return ticket;
+  }
+
+  void endRead(long ticket) {
+    try {
+      lock.unlockRead(ticket);
+    } finally {
+      Reference.reachabilityFence(memory);
+    }
+  }
+
+  void excludingReaders(Runnable change) {
+    long ticket = lock.writeLock();
+    try {
+      change.run();
+    } finally {
+      lock.unlockWrite(ticket);
+    }
+  }
+
+  @Nullable Table find(TableId id) {
+    return byId.get(id);
+  }
+
+  Table findOrCreate(TableId id, int expectedRows) {
+    Table found = byId.get(id);
+    if (found != null) {
+      return found;
+    }
+    Table created = new Table(memory, id, expectedRows);
+    excludingReaders(() -> byId.put(id, created));
+    return created;
+  }
+
+  List<Table> all() {
+    return List.copyOf(byId.values());
+  }
+
+  void drop(Table table) {
+    excludingReaders(() -> byId.remove(table.id));
+    table.free();
+  }
+
+  /** Hands each key's index to the action, in batches that are prefetched and exclude readers. */
+  void change(RowMap map, Probes probes, int keyCount, Batches action) {
+    for (int next = 0; next < keyCount; ) {
+      map.reserve(Math.min(keyCount - next, Probes.MAX_KEYS), this::excludingReaders);
+      int from = next;
+      int to = probes.prepare(from);
+      excludingReaders(() -> action.run(from, to));
+      next = to;
+    }
+  }
+
+  /** Looks up the keys of some entries of the undo log, and edits the map for each. */
+  void edit(RowMap map, long[] positions, Edit edit) {
+    if (positions.length == 0) {
+      return;
+    }
+    BytesVector keys = new BytesVector();
+    keys.reserve(positions.length);
+    for (long position : positions) {
+      Row.addKey(undo.entry(position), keys);
+    }
+    Probes probes = new Probes(map, keys);
+    change(
+        map,
+        probes,
+        keys.size,
+        (from, to) -> {
+          for (int i = from; i < to; i++) {
+            edit.apply(probes.seek(i), probes.key(), positions[i]);
+          }
+        });
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void requireOpen() {
+    if (closed) {
+      throw new StorageFailure("this copy of shard %d has been removed".formatted(shard), null);
+    }
+  }
+
+  void close() {
+    if (!closed) {
+      excludingReaders(() -> closed = true);
+      all().forEach(this::drop);
+      undo.free();
+    }
+  }
+
+  /** Works on the keys from one index up to but not including another. */
+  interface Batches {
+    void run(int from, int to);
+  }
+}

@@ -1,0 +1,106 @@
+package io.tidemark.storage.shard;
+
+import io.tidemark.storage.memory.Memory;
+import io.tidemark.storage.memory.Native;
+import io.tidemark.storage.memory.Tape;
+import io.tidemark.storage.table.Row;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows as they were before each change. A row's version is the position of the entry that its last
+ * change made, so one number both dates the row and leads to its past.
+ */
+final class UndoLog {
+  /** Leaves the positions below for the versions of rows that were loaded from a segment. */
+  private static final long START = 1L << 32;
+
+  private final Tape tape;
+  private List<UndoRun> openRuns = new ArrayList<>();
+  private @Nullable UndoRun lastRun;
+
+  /** The horizon's mark. The entries before it are gone. */
+  private long start;
+
+  UndoLog(Memory memory, long horizonMark) {
+    tape = new Tape(memory, START);
+    start = horizonMark;
+  }
+
+  /** Saves a row that is about to change, and returns its next version. */
+  long save(Table table, long row, boolean deletes) {
+    int bytes = Row.bytes(row);
+    long position = tape.append(bytes);
+    Native.copyWords(row, tape.address(position), bytes);
+    UndoRun run = lastRun;
+    if (run == null || run.table != table || run.end != position) {
+      run = new UndoRun(table, position);
+      openRuns.add(run);
+      lastRun = run;
+    }
+    run.end += bytes;
+    if (deletes) {
+      run.addDeletion(position);
+    }
+    return position;
+  }
+
+  long entry(long position) {
+    return tape.address(position);
+  }
+
+  /** Returns the row as the mark sees it, or none if it is deleted or no longer in this log. */
+  long visible(long row, long mark) {
+    for (long version = Row.version(row); version >= mark; version = Row.version(row)) {
+      if (version < start) {
+        return Row.NONE;
+      }
+      row = entry(version);
+    }
+    return Row.isDeleted(row) ? Row.NONE : row;
+  }
+
+  /** Returns the positions of the run's entries that are versions from before the mark. */
+  long[] olderThan(long mark, UndoRun run, boolean withTombstones) {
+    long[] positions = new long[(int) ((run.end - run.start) / Row.HEADER_BYTES)];
+    int count = 0;
+    for (long position = run.start; position < run.end; ) {
+      long entry = entry(position);
+      positions[count] = position;
+      count += Row.version(entry) < mark && (withTombstones || !Row.isDeleted(entry)) ? 1 : 0;
+      position += Row.bytes(entry);
+    }
+    return Arrays.copyOf(positions, count);
+  }
+
+  long start() {
+    return start;
+  }
+
+  long end() {
+    return tape.end();
+  }
+
+  /** Returns the runs since the last call. */
+  List<UndoRun> takeOpenRuns() {
+    List<UndoRun> runs = openRuns;
+    openRuns = new ArrayList<>();
+    lastRun = null;
+    return runs;
+  }
+
+  boolean hasOpenRuns() {
+    return lastRun != null;
+  }
+
+  void trim(long horizonMark) {
+    start = horizonMark;
+    tape.trim(horizonMark);
+  }
+
+  void free() {
+    tape.free();
+  }
+}

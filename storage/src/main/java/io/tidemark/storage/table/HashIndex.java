@@ -1,0 +1,161 @@
+package io.tidemark.storage.table;
+
+import io.tidemark.storage.memory.Memory;
+import io.tidemark.storage.memory.Native;
+
+/**
+ * Linear probing with the entries kept sorted by hash, so that a miss stops early and a walk over
+ * the slots is in an order that all copies share. An entry is a hash above a row's reference. There
+ * is no wrapping: spare slots follow the last home, and the very last slot stays empty.
+ */
+final class HashIndex {
+  static final long EMPTY = -1;
+
+  private static final int MIN_CAPACITY = Memory.MIN_BLOCK_BYTES / Long.BYTES;
+
+  /** A longer run of taken slots means that the keys crowd a part of the range of hashes. */
+  private static final int MAX_CLUSTER = 512;
+
+  /** Growing does not part keys whose hashes are equal, so crowding makes it go only this far. */
+  private static final int MAX_SLOTS_PER_ENTRY = 64;
+
+  final int capacity;
+  private final Memory memory;
+  private final long address;
+  private final long homes;
+  private int size;
+
+  private HashIndex(Memory memory, long capacity) {
+    this.memory = memory;
+    this.capacity = Math.toIntExact(capacity);
+    this.homes = homes(capacity);
+    this.address = memory.allocate(bytes());
+    Native.fill(address, bytes(), (byte) EMPTY);
+  }
+
+  static HashIndex withRoomFor(Memory memory, long entries) {
+    return new HashIndex(memory, capacityFor(entries));
+  }
+
+  static long entry(int hash, int reference) {
+    return (long) hash << Integer.SIZE | Integer.toUnsignedLong(reference);
+  }
+
+  /** Returns an entry's hash, or for an empty slot a number above all hashes. */
+  static long hashOf(long entry) {
+    return entry >>> Integer.SIZE;
+  }
+
+  int size() {
+    return size;
+  }
+
+  long bytes() {
+    return (long) capacity * Long.BYTES;
+  }
+
+  int home(long hash) {
+    return (int) ((hash * homes) >>> 31);
+  }
+
+  long addressOf(int slot) {
+    return address + (long) slot * Long.BYTES;
+  }
+
+  long get(int slot) {
+    return Native.getLong(addressOf(slot));
+  }
+
+  void set(int slot, long entry) {
+    Native.putLong(addressOf(slot), entry);
+  }
+
+  /** Returns the first slot that could hold the hash. */
+  int seek(int hash) {
+    int slot = home(hash);
+    while (hashOf(get(slot)) < hash) {
+      slot++;
+    }
+    return slot;
+  }
+
+  boolean hasRoomFor(int more) {
+    return fits((long) size + more, capacity);
+  }
+
+  /** Inserts before the slot, or returns false if the index must grow first. */
+  boolean insert(int slot, long entry) {
+    int free = slot;
+    while (get(free) != EMPTY) {
+      free++;
+    }
+    boolean crowded =
+        free - home(hashOf(entry)) > MAX_CLUSTER && capacity / MAX_SLOTS_PER_ENTRY < size;
+    if (free == capacity - 1 || crowded || !hasRoomFor(1)) {
+      return false;
+    }
+    for (; free != slot; free--) {
+      set(free, get(free - 1));
+    }
+    set(slot, entry);
+    size++;
+    return true;
+  }
+
+  void remove(int slot) {
+    for (long next = get(slot + 1);
+        next != EMPTY && home(hashOf(next)) <= slot;
+        next = get(slot + 1)) {
+      set(slot++, next);
+    }
+    set(slot, EMPTY);
+    size--;
+  }
+
+  /** Returns a larger copy. */
+  HashIndex grown(int more) {
+    for (long slots = Math.max(2L * capacity, capacityFor((long) size + more)); ; slots *= 2) {
+      HashIndex larger = new HashIndex(memory, slots);
+      if (copyTo(larger)) {
+        return larger;
+      }
+      larger.free();
+    }
+  }
+
+  void free() {
+    memory.free(address, bytes());
+  }
+
+  private boolean copyTo(HashIndex larger) {
+    int target = -1;
+    for (int slot = 0; slot < capacity; slot++) {
+      long entry = get(slot);
+      if (entry != EMPTY) {
+        target = Math.max(target + 1, larger.home(hashOf(entry)));
+        if (target == larger.capacity - 1) {
+          return false;
+        }
+        larger.set(target, entry);
+      }
+    }
+    larger.size = size;
+    return true;
+  }
+
+  private static long capacityFor(long entries) {
+    long capacity = MIN_CAPACITY;
+    while (!fits(entries, capacity)) {
+      capacity *= 2;
+    }
+    return capacity;
+  }
+
+  private static boolean fits(long entries, long capacity) {
+    return entries * 4 <= homes(capacity) * 3;
+  }
+
+  private static long homes(long capacity) {
+    return capacity - capacity / 32 - 3;
+  }
+}

@@ -1,0 +1,111 @@
+package io.tidemark.storage.table;
+
+import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Words;
+import io.tidemark.storage.memory.Native;
+import java.util.Arrays;
+
+/** A key on the heap, with its hash in one table. One object serves a whole batch of keys. */
+public final class Key {
+  private static final long STEP = 0xe7037ed1a0b428dbL;
+  private static final long FINISH = 0x8ebc6af09c88c6e3L;
+  private static final byte[] NOTHING = {};
+
+  private final long seed;
+  private byte[] copied = NOTHING;
+  byte[] data = NOTHING;
+  int offset;
+  int length;
+  int hash;
+
+  Key(long seed) {
+    this.seed = seed;
+  }
+
+  /**
+   * Returns a table's own seed. With a shared one, a table that is filled from a scan of another
+   * would get its keys in hash order, and they would pile up in one corner of its index.
+   */
+  static long seedOf(TableId table) {
+    return fold(FINISH ^ ((long) table.relation().value() << Integer.SIZE) ^ table.part(), STEP);
+  }
+
+  /** Returns 31 bits. They order scans on every copy, so they must never change. */
+  static int hash(long seed, byte[] data, int at, int length) {
+    long state = seed + length * FINISH;
+    for (; length > 0; length -= Long.BYTES, at += Long.BYTES) {
+      state = fold(state ^ Words.read(data, at, length), STEP);
+    }
+    return (int) ((state * FINISH) >>> 33);
+  }
+
+  public Key set(byte[] data, int offset, int length) {
+    point(data, offset, length, hash(seed, data, offset, length));
+    return this;
+  }
+
+  public Key set(byte[] data) {
+    return set(data, 0, data.length);
+  }
+
+  public int length() {
+    return length;
+  }
+
+  /** Becomes a copy of a row's key. */
+  public Key setFrom(long row) {
+    int bytes = Row.keyLength(row);
+    if (copied.length < Words.padded(bytes)) {
+      copied = new byte[Words.padded(bytes)];
+    }
+    Words.load(Row.key(row), bytes, copied, 0);
+    return set(copied, 0, bytes);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void point(byte[] data, int offset, int length, int hash) {
+    // Storing a reference costs a barrier, and a batch's keys all lie in one array.
+    if (this.data != data) {
+      this.data = data;
+    }
+    this.offset = offset;
+    this.length = length;
+    this.hash = hash;
+  }
+
+  boolean matches(long row) {
+    return Row.keyLength(row) == length && Words.equal(Row.key(row), data, offset, length);
+  }
+
+  /** Compares this key with a row's, as unsigned bytes. */
+  int compareTo(long row) {
+    int shared = Math.min(length, Row.keyLength(row));
+    for (int at = 0; at < shared; at += Long.BYTES) {
+      long word = Words.read(data, offset + at, length - at);
+      int order = Row.compareWords(word, Native.getLong(Row.key(row) + at));
+      if (order != 0) {
+        return order;
+      }
+    }
+    return length - Row.keyLength(row);
+  }
+
+  int compareTo(byte[] other) {
+    return Arrays.compareUnsigned(data, offset, offset + length, other, 0, other.length);
+  }
+
+  /** Returns one of the key's words as a number that sorts as the word's bytes do. */
+  long sortWord(int index) {
+    int at = index * Long.BYTES;
+    long word = at < length ? Words.read(data, offset + at, length - at) : 0;
+    return Long.reverseBytes(word) ^ Long.MIN_VALUE;
+  }
+
+  byte[] bytes() {
+    return Arrays.copyOfRange(data, offset, offset + length);
+  }
+
+  private static long fold(long a, long b) {
+    return Math.unsignedMultiplyHigh(a, b) ^ (a * b);
+  }
+}

@@ -1,0 +1,158 @@
+package io.tidemark.storage.table;
+
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.TableId;
+import io.tidemark.storage.memory.Memory;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows by key. It knows nothing of versions or threads. A slot is good until a key is added or
+ * removed, and a row's address until that row is moved or removed.
+ */
+public final class RowMap {
+  private static final int MIN_WASTED_BYTES = 4096;
+
+  final long seed;
+  final RowHeap heap;
+  HashIndex index;
+  private final @Nullable KeyIndex order;
+
+  public RowMap(Memory memory, TableId table, int expectedRows) {
+    seed = Key.seedOf(table);
+    heap = new RowHeap(memory);
+    index = HashIndex.withRoomFor(memory, expectedRows);
+    order = table.ordered() ? new KeyIndex(memory) : null;
+  }
+
+  /** Returns an empty key that is hashed for this table. */
+  public Key newKey() {
+    return new Key(seed);
+  }
+
+  public int size() {
+    return index.size();
+  }
+
+  /** Returns the key's slot, or a negative number to pass to {@link #add}. */
+  public int seek(Key key) {
+    int slot = index.seek(key.hash);
+    for (; HashIndex.hashOf(index.get(slot)) == key.hash; slot++) {
+      int comparison = key.compareTo(row(slot));
+      if (comparison <= 0) {
+        return comparison == 0 ? slot : ~slot;
+      }
+    }
+    return ~slot;
+  }
+
+  public long row(int slot) {
+    return heap.address((int) index.get(slot));
+  }
+
+  /** Adds a tombstone of version zero in a cell of this size, and returns its address. */
+  public long add(int miss, Key key, int bytes) {
+    int reference = heap.allocate(bytes);
+    while (!index.insert(~miss, HashIndex.entry(key.hash, reference))) {
+      replaceIndex(index.grown(1));
+      miss = seek(key);
+    }
+    return initialize(reference, key);
+  }
+
+  /** As {@link #add}, in place of a row. That row's cell is freed. */
+  public long move(int slot, Key key, int bytes) {
+    int old = (int) index.get(slot);
+    long row = shadow(slot, key, bytes);
+    heap.release(old);
+    return row;
+  }
+
+  /** As {@link #add}, in place of a row. That row stays readable at its address. */
+  public long shadow(int slot, Key key, int bytes) {
+    int reference = heap.allocate(bytes);
+    index.set(slot, HashIndex.entry(key.hash, reference));
+    return initialize(reference, key);
+  }
+
+  public void remove(int slot, Key key) {
+    if (order != null) {
+      order.remove(key);
+    }
+    heap.release((int) index.get(slot));
+    index.remove(slot);
+  }
+
+  /** Makes room for more keys. Readers go on while the index is copied, and pause for the swap. */
+  public void reserve(int more, Executor excludingReaders) {
+    if (!index.hasRoomFor(more)) {
+      HashIndex larger = index.grown(more);
+      excludingReaders.execute(() -> replaceIndex(larger));
+    }
+  }
+
+  /** Tells whether so many rows have gone that a copy would take less than half the memory. */
+  public boolean isSparse() {
+    return heap.heldBytes() > 2 * heap.usedBytes() + MIN_WASTED_BYTES;
+  }
+
+  /** Hands over all rows in scan order. Nobody may change the map meanwhile. */
+  public void forEach(LongConsumer action) {
+    Page page = new Page();
+    Cursor cursor = new Cursor(KeyRange.ALL, null);
+    do {
+      collect(cursor, Page.MAX_ROWS, page);
+      for (int i = 0; i < page.size(); i++) {
+        action.accept(page.row(i));
+      }
+    } while (cursor.advancePast(page));
+  }
+
+  /** Fills the page with the rows that follow the cursor, and prefetches them. */
+  public void collect(Cursor cursor, int limit, Page page) {
+    page.reset(limit);
+    byte[] after = cursor.after;
+    if (order != null) {
+      byte[] to = cursor.range.to();
+      Key from = newKey().set(after == null ? cursor.range.from() : after);
+      order.collect(from, after == null, to == null ? null : newKey().set(to), page);
+    } else {
+      int found = after == null ? ~0 : seek(newKey().set(after));
+      collectByHash(found < 0 ? ~found : found + 1, page);
+    }
+    page.prefetch();
+  }
+
+  public void free() {
+    heap.free();
+    index.free();
+    if (order != null) {
+      order.free();
+    }
+  }
+
+  private void collectByHash(int slot, Page page) {
+    for (; slot < index.capacity; slot++) {
+      long entry = index.get(slot);
+      if (entry != HashIndex.EMPTY
+          && !page.add(heap.address((int) entry), (int) HashIndex.hashOf(entry))) {
+        return;
+      }
+    }
+  }
+
+  private long initialize(int reference, Key key) {
+    long row = heap.address(reference);
+    Row.initialize(row, key);
+    if (order != null) {
+      order.put(key, row);
+    }
+    return row;
+  }
+
+  private void replaceIndex(HashIndex larger) {
+    index.free();
+    index = larger;
+  }
+}

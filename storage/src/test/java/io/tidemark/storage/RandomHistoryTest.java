@@ -1,0 +1,17 @@
+package io.tidemark.storage;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RandomHistoryTest {
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 40));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void everyReadableEpochEqualsTheModel(long seed) {
+    new RandomHistory(seed).run(300);
+  }
+}

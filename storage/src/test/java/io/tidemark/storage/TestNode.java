@@ -1,0 +1,45 @@
+package io.tidemark.storage;
+
+import io.tidemark.fakes.SimulatedNode;
+import io.tidemark.fakes.Simulation;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.Stamp;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** A store on a simulated machine. */
+final class TestNode {
+  final SimulatedNode machine;
+  Store store;
+
+  private final Simulation simulation;
+
+  TestNode(Simulation simulation, String name, long budgetBytes) {
+    this.simulation = simulation;
+    machine =
+        simulation.addNode(
+            new NodeId(name), platform -> store = Stores.open(platform, budgetBytes));
+    machine.start();
+  }
+
+  /** Waits for a sync, and tells whether it succeeded. */
+  boolean sync() {
+    CompletableFuture<Void> done = store.sync();
+    simulation.await("a sync", Duration.ofMinutes(1), () -> done.isDone() || !machine.isRunning());
+    return machine.isRunning() && done.isDone() && !done.isCompletedExceptionally();
+  }
+
+  /** Sends all of an export, and returns how many bytes that took. */
+  static long transfer(Shard from, Shard to, Stamp committed) {
+    long bytes = 0;
+    try (Shard.Export export = from.export(to.head(), committed);
+        Shard.Import receiver = to.beginImport()) {
+      for (byte[] chunk = export.next(); chunk != null; chunk = export.next()) {
+        receiver.accept(chunk);
+        bytes += chunk.length;
+      }
+      receiver.finish();
+    }
+    return bytes;
+  }
+}
