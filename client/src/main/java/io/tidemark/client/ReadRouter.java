@@ -98,10 +98,9 @@ final class ReadRouter {
 
   void tick() {
     long now = clock.nanos();
+    pending.values().removeIf(read -> read.result.isDone());
     for (Pending read : pending.values()) {
-      if (read.result.isDone()) {
-        pending.remove(read.read.id());
-      } else if (now - read.startedNanos
+      if (now - read.startedNanos
           > (read.read.bulk() ? BULK_DEADLINE_NANOS : POINT_DEADLINE_NANOS)) {
         fail(
             read,
