@@ -169,7 +169,7 @@ final class Builds {
       if (!"available".equals(view.options().get("history"))) {
         fail(
             view.id(),
-            ("the history of source %s is gone from partitions %s; create the view WITH (history = 'available') to use what is left")
+            "the history of source %s is gone from partitions %s; create the view WITH (history = 'available') to use what is left"
                 .formatted(catalog.get(source).name(), gone));
         return null;
       }

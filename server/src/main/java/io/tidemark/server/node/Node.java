@@ -1,0 +1,62 @@
+package io.tidemark.server.node;
+
+import io.tidemark.connectors.StandardConnectors;
+import io.tidemark.consensus.ReplicatedLogs;
+import io.tidemark.gateway.Gateway;
+import io.tidemark.runtime.system.SystemPlatform;
+import java.util.List;
+import java.util.Optional;
+
+/** One node in this process, on real sockets and disks. */
+public final class Node implements AutoCloseable {
+  private final SystemPlatform platform;
+  private final Optional<Gateway> gateway;
+
+  private Node(SystemPlatform platform, Optional<Gateway> gateway) {
+    this.platform = platform;
+    this.gateway = gateway;
+  }
+
+  /** Prepares a coordinator's empty folder for a new cluster. */
+  public static void format(NodeConfig config) {
+    try (SystemPlatform platform = platform(config)) {
+      ReplicatedLogs.create(platform.disk(), List.copyOf(config.coordinators().keySet()));
+    }
+  }
+
+  /** Starts the node. It serves queries once it has caught up with the cluster. */
+  public static Node start(NodeConfig config) {
+    SystemPlatform platform = platform(config);
+    try {
+      return new Node(
+          platform,
+          Roles.start(config, platform, new StandardConnectors(platform))
+              .map(cluster ->
+                  Gateway.start(
+                      cluster,
+                      config.sqlAddress(),
+                      Math.max(1, config.lanes() / 2),
+                      StandardConnectors::validate)));
+    } catch (RuntimeException e) {
+      platform.close();
+      throw e;
+    }
+  }
+
+  /** Stops the node. Nothing needs saving first: all that was confirmed is on disk. */
+  @Override
+  public void close() {
+    gateway.ifPresent(Gateway::close);
+    platform.close();
+  }
+
+  private static SystemPlatform platform(NodeConfig config) {
+    return new SystemPlatform(
+        new SystemPlatform.Settings(
+            config.name(),
+            config.clusterId(),
+            config.listen(),
+            config.advertise(),
+            config.dataDir()));
+  }
+}

@@ -1,0 +1,46 @@
+package io.tidemark.server.node;
+
+import io.tidemark.client.Cluster;
+import io.tidemark.client.ClusterClient;
+import io.tidemark.client.LocalShards;
+import io.tidemark.connectors.Connectors;
+import io.tidemark.coordinator.Coordinator;
+import io.tidemark.coordinator.placement.Supervisor;
+import io.tidemark.protocol.Role;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.NodeId;
+import io.tidemark.worker.Worker;
+import java.util.List;
+import java.util.Optional;
+
+/** Starts a node's roles on any platform, real or simulated. */
+public final class Roles {
+  private Roles() {}
+
+  /** Starts the roles, and returns the connection to the cluster if the node is a gateway. */
+  public static Optional<Cluster> start(
+      NodeConfig config, Platform platform, Connectors connectors) {
+    List<NodeId> coordinators = List.copyOf(config.coordinators().keySet());
+    config.coordinators().forEach(platform.network()::introduce);
+    if (config.roles().contains(Role.COORDINATOR)) {
+      Coordinator.start(
+          platform,
+          coordinators,
+          connectors,
+          new Supervisor.Formation(config.shards(), config.workers()));
+    }
+    LocalShards localShards = LocalShards.NONE;
+    if (config.roles().contains(Role.WORKER)) {
+      long storeBytes =
+          Math.max(
+              config.memoryBytes() / 4, config.memoryBytes() - Runtime.getRuntime().maxMemory());
+      Worker.Settings settings =
+          new Worker.Settings(
+              coordinators, config.advertise(), config.machine(), config.lanes(), storeBytes);
+      localShards = Worker.start(platform, settings, connectors)::snapshot;
+    }
+    return config.roles().contains(Role.GATEWAY)
+        ? Optional.of(ClusterClient.start(platform, coordinators, localShards))
+        : Optional.empty();
+  }
+}

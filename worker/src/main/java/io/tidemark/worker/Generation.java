@@ -1,0 +1,163 @@
+package io.tidemark.worker;
+
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.ShardRequest;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToWorker;
+import io.tidemark.query.ShardRequests;
+import io.tidemark.storage.Shard;
+import io.tidemark.types.NodeId;
+import io.tidemark.worker.copies.Copies;
+import io.tidemark.worker.copies.Transfers;
+import io.tidemark.worker.epochs.Pipeline;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A worker in one generation: it rolls its copies back to the base, and then takes part. */
+final class Generation {
+  private final WorkerContext context;
+  private final ShardRequests requests;
+  private final Transfers transfers;
+  private Placement placement;
+  private @Nullable Copies copies;
+  private @Nullable Pipeline pipeline;
+
+  Generation(
+      WorkerContext context, Placement placement, ShardRequests requests, Transfers transfers) {
+    this.context = context;
+    this.placement = placement;
+    this.requests = requests;
+    this.transfers = transfers;
+  }
+
+  long number() {
+    return placement.generation();
+  }
+
+  Tenure tenure() {
+    return context.tenure();
+  }
+
+  Transfers transfers() {
+    return transfers;
+  }
+
+  /** Returns null until the rollback is on disk. */
+  @Nullable Copies copies() {
+    return copies;
+  }
+
+  /** Rolls back and starts. Nothing of an earlier generation may still be running. */
+  void enter(long incarnation, Runnable onBaseMissing) {
+    Placement entered = placement;
+    boolean member = entered.members().contains(new Placement.Member(context.self(), incarnation));
+    int[] shards = context.store().shards().stream().toArray();
+    int lanes = context.lanes().size();
+    int[] lanesLeft = {lanes};
+    for (int i = 0; i < lanes; i++) {
+      int index = i;
+      Lane lane = context.lanes().get(index);
+      tenure()
+          .run(
+              lane.loop(),
+              () -> {
+                for (int next = index; next < shards.length; next += lanes) {
+                  rollBack(entered, shards[next]);
+                }
+                if (!member) {
+                  lane.intake().clear();
+                }
+                tenure()
+                    .report(() -> {
+                      if (--lanesLeft[0] == 0) {
+                        tenure().afterSync(context.store(), () -> start(member, onBaseMissing));
+                      }
+                    });
+              });
+    }
+  }
+
+  void place(Placement next) {
+    placement = next;
+    if (copies != null) {
+      copies.place(next);
+    }
+  }
+
+  void receive(ToWorker.Barrier barrier) {
+    if (pipeline != null && barrier.next().stamp().generation() == number()) {
+      pipeline.receive(barrier);
+    }
+  }
+
+  void receive(NodeId sender, DataMessage message) {
+    if (message.stamp().generation() != number()) {
+      return;
+    }
+    switch (message) {
+      case DataMessage.Rows rows -> {
+        if (pipeline != null) {
+          pipeline.receive(sender, rows);
+        }
+      }
+      case DataMessage.Deltas deltas -> {
+        if (copies != null) {
+          copies.receive(deltas.deltas());
+        }
+      }
+    }
+  }
+
+  void receive(NodeId gateway, ShardRequest.Write write) {
+    if (pipeline != null) {
+      pipeline.receive(gateway, write);
+    }
+  }
+
+  void committed(ToWorker.Committed notice) {
+    if (notice.generation() != number() || copies == null) {
+      return;
+    }
+    copies.committed(notice.stamp());
+    if (pipeline != null) {
+      pipeline.committed(notice.stamp().epoch());
+    }
+  }
+
+  ToCoordinator.Work work() {
+    if (copies == null) {
+      return ToCoordinator.Work.idle(0, List.of());
+    }
+    return pipeline == null
+        ? ToCoordinator.Work.idle(number(), copies.awaitedLeaders())
+        : pipeline.work(copies.awaitedLeaders());
+  }
+
+  private void rollBack(Placement entered, int shard) {
+    Shard copy = context.shard(shard);
+    long surviving = entered.survivingEpoch(copy.head());
+    if (surviving == 0) {
+      context.store().create(shard);
+    } else {
+      copy.rollBackTo(surviving);
+    }
+  }
+
+  private void start(boolean member, Runnable onBaseMissing) {
+    Copies started = new Copies(context, placement, transfers);
+    copies = started;
+    if (member) {
+      boolean holdsBase =
+          IntStream.range(0, placement.shards().size())
+              .filter(shard -> placement.shards().get(shard).leader().equals(context.self()))
+              .allMatch(shard -> context.shard(shard).head().equals(placement.base()));
+      if (holdsBase) {
+        pipeline = new Pipeline(context, placement, requests, started::sealed);
+      } else {
+        onBaseMissing.run();
+      }
+    }
+    context.statusChanged().run();
+  }
+}

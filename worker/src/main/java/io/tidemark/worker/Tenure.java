@@ -1,0 +1,79 @@
+package io.tidemark.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.runtime.Loop;
+import io.tidemark.storage.StorageFailure;
+import io.tidemark.storage.Store;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+
+/**
+ * The time that a worker spends in one generation. Tasks that go through it are skipped once it has
+ * ended, so that after one pass over all loops nothing of it touches a shard any more.
+ */
+public final class Tenure {
+  private final Loop control;
+  private final Consumer<StorageFailure> onFailure;
+  private volatile boolean ended;
+
+  Tenure(Loop control, Consumer<StorageFailure> onFailure) {
+    this.control = control;
+    this.onFailure = onFailure;
+  }
+
+  public boolean hasEnded() {
+    return ended;
+  }
+
+  /** Runs a task on a loop. A storage failure in it takes the worker out of service. */
+  public void run(Loop loop, Runnable task) {
+    loop.execute(guarded(task));
+  }
+
+  public void runLater(Loop loop, Duration delay, Runnable task) {
+    loop.schedule(delay, guarded(task));
+  }
+
+  /** Runs a task on the worker's control loop. */
+  public void report(Runnable task) {
+    run(control, task);
+  }
+
+  /** Runs a task on the control loop once all changes so far are on disk. */
+  public void afterSync(Store store, Runnable task) {
+    var _ =
+        store
+            .sync()
+            .whenComplete((_, failure) ->
+                report(() -> {
+                  if (failure != null) {
+                    Throwable cause =
+                        failure instanceof CompletionException
+                            ? requireNonNull(failure.getCause())
+                            : failure;
+                    throw new StorageFailure(String.valueOf(cause.getMessage()), cause);
+                  }
+                  task.run();
+                }));
+  }
+
+  void end() {
+    ended = true;
+  }
+
+  private Runnable guarded(Runnable task) {
+    return () -> {
+      if (!ended) {
+        try {
+          task.run();
+        } catch (StorageFailure e) {
+          // The shard may be half changed, so nothing more may be sealed.
+          ended = true;
+          control.execute(() -> onFailure.accept(e));
+        }
+      }
+    };
+  }
+}

@@ -1,0 +1,324 @@
+package io.tidemark.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.plan.Catalog;
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.ShardRequest;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToWorker;
+import io.tidemark.query.Requests;
+import io.tidemark.query.ShardRequests;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Platform;
+import io.tidemark.storage.Retention;
+import io.tidemark.storage.Shard;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.StorageFailure;
+import io.tidemark.storage.Store;
+import io.tidemark.storage.Stores;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.Stamp;
+import io.tidemark.worker.copies.Copies;
+import io.tidemark.worker.copies.CopyMessage;
+import io.tidemark.worker.copies.Transfers;
+import io.tidemark.worker.sources.Intake;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The worker role: keeps the store open, moves from generation to generation as the commit log
+ * says, and tells the coordinators what it holds. Its state belongs to its control loop.
+ */
+public final class Worker {
+  private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+  private static final Duration HEARTBEAT = Duration.ofMillis(50);
+  private static final Duration REOPEN_AFTER = Duration.ofSeconds(3);
+
+  private final Platform platform;
+  private final Network network;
+  private final Settings settings;
+  private final Loop control;
+  private final Loop copyLoop;
+  private final List<Lane> lanes;
+  private final ShardRequests requests = Requests.create();
+  private final RandomGenerator random;
+  private final RandomGenerator copyRandom;
+
+  private volatile @Nullable Store store;
+  private volatile ToWorker.@Nullable Committed committed;
+  private volatile @Nullable Generation generation;
+  private Placement placement = Placement.NONE;
+  private List<ToCoordinator.Holding> durable = List.of();
+  private @Nullable String fault;
+  private long incarnation;
+  private long sequence;
+
+  /**
+   * How a worker runs.
+   *
+   * @param address where other nodes reach it
+   */
+  public record Settings(
+      List<NodeId> coordinators, String address, String machine, int lanes, long storeBytes) {}
+
+  private Worker(Platform platform, Settings settings, Connectors connectors) {
+    this.platform = platform;
+    this.network = platform.network();
+    this.settings = settings;
+    control = platform.newLoop("worker");
+    copyLoop = platform.newLoop("copy");
+    lanes =
+        IntStream.range(0, settings.lanes())
+            .mapToObj(i ->
+                new Lane(platform.newLoop("lane-" + i), new Intake(connectors, platform.clock())))
+            .toList();
+    random = platform.newRandom();
+    copyRandom = platform.newRandom();
+  }
+
+  /** Starts the role, which runs for as long as the node lives. */
+  public static Worker start(Platform platform, Settings settings, Connectors connectors) {
+    Worker worker = new Worker(platform, settings, connectors);
+    worker.listen();
+    worker.openStore();
+    worker.control.repeat(HEARTBEAT, worker::tick);
+    return worker;
+  }
+
+  /**
+   * Returns a reader of a local copy that holds a committed epoch, or null. Safe from any thread.
+   */
+  public @Nullable ShardReader snapshot(int shard, Stamp stamp) {
+    Store open = store;
+    Shard copy = open == null ? null : open.shard(shard);
+    return copy == null ? null : copy.snapshot(stamp);
+  }
+
+  boolean isCollected(long epoch) {
+    ToWorker.Committed notice = committed;
+    return notice != null
+        && epoch < notice.floor()
+        && Arrays.binarySearch(notice.pins(), epoch) < 0;
+  }
+
+  void reportFailure(StorageFailure failure) {
+    control.execute(() -> fail(failure));
+  }
+
+  private void listen() {
+    ReadServer reads = new ReadServer(platform, requests, this, settings.lanes());
+    network.listen(Channel.WORKER, ToWorker.class, control, (_, message) -> receive(message));
+    network.listen(
+        Channel.DATA,
+        DataMessage.class,
+        control,
+        (from, message) -> inGeneration(current -> current.receive(from, message)));
+    network.listen(
+        Channel.COPY,
+        CopyMessage.class,
+        Runnable::run,
+        (from, message) -> inGeneration(current -> current.transfers().receive(from, message)));
+    network.listen(
+        Channel.REQUEST,
+        ShardRequest.class,
+        Runnable::run,
+        (from, request) -> {
+          switch (request) {
+            case ShardRequest.Read read -> reads.receive(from, read);
+            case ShardRequest.Write write ->
+                control.execute(() -> inGeneration(current -> current.receive(from, write)));
+          }
+        });
+  }
+
+  private void inGeneration(Consumer<Generation> action) {
+    Generation current = generation;
+    if (current != null && !current.tenure().hasEnded()) {
+      try {
+        action.accept(current);
+      } catch (StorageFailure e) {
+        current.tenure().end();
+        reportFailure(e);
+      }
+    }
+  }
+
+  private void receive(ToWorker message) {
+    switch (message) {
+      case ToWorker.Assign(Placement next) -> place(next);
+      case ToWorker.Barrier barrier -> inGeneration(current -> current.receive(barrier));
+      case ToWorker.Committed notice -> retain(notice);
+    }
+  }
+
+  private void place(Placement next) {
+    Store open = store;
+    if (open == null || next.version() <= placement.version()) {
+      return;
+    }
+    boolean newGeneration = next.generation() > placement.generation();
+    placement = next;
+    next.addresses().forEach(network::introduce);
+    if (!newGeneration) {
+      inGeneration(current -> current.place(next));
+      return;
+    }
+    WorkerContext context =
+        new WorkerContext(
+            network,
+            platform.clock(),
+            open,
+            lanes,
+            new Tenure(control, this::fail),
+            this::sendStatus);
+    Generation entering =
+        new Generation(context, next, requests, new Transfers(context, copyLoop, copyRandom));
+    leaveGeneration(
+        () -> entering.tenure().report(() -> entering.enter(incarnation, this::renewIncarnation)));
+    generation = entering;
+  }
+
+  /** Ends the current generation, and runs the task once no loop works for it any more. */
+  private void leaveGeneration(Runnable then) {
+    Generation leaving = generation;
+    generation = null;
+    if (leaving != null) {
+      leaving.tenure().end();
+      copyLoop.execute(leaving.transfers()::close);
+    }
+    List<Loop> loops = Stream.concat(lanes.stream().map(Lane::loop), Stream.of(copyLoop)).toList();
+    AtomicInteger left = new AtomicInteger(loops.size());
+    loops.forEach(loop ->
+        loop.execute(() -> {
+          if (left.decrementAndGet() == 0) {
+            control.execute(then);
+          }
+        }));
+  }
+
+  private void retain(ToWorker.Committed notice) {
+    ToWorker.Committed last = committed;
+    if (last == null || notice.stamp().epoch() >= last.stamp().epoch()) {
+      committed = notice;
+      Store open = store;
+      if (open != null) {
+        open.retain(
+            new Retention(
+                notice.stamp(),
+                notice.floor(),
+                notice.pins(),
+                relation ->
+                    relation.value() >= Catalog.FIRST_USER_ID
+                        && relation.value() < notice.nextRelation()
+                        && !notice.relations().contains(relation)));
+      }
+      inGeneration(current -> current.committed(notice));
+    }
+  }
+
+  private void tick() {
+    inGeneration(current -> {
+      Copies copies = current.copies();
+      if (copies != null) {
+        copies.tick();
+      }
+    });
+    sendStatus();
+  }
+
+  private void sendStatus() {
+    if (store == null && fault == null) {
+      return;
+    }
+    Generation current = generation;
+    Copies copies = current == null ? null : current.copies();
+    if (copies != null) {
+      durable = copies.durable();
+    }
+    ToCoordinator status =
+        new ToCoordinator.WorkerStatus(
+            incarnation,
+            ++sequence,
+            settings.address(),
+            settings.machine(),
+            fault,
+            placement.version(),
+            durable,
+            current == null ? ToCoordinator.Work.idle(0, List.of()) : current.work());
+    settings.coordinators().forEach(node -> network.send(node, Channel.COORDINATOR, status));
+  }
+
+  private void renewIncarnation() {
+    incarnation = random.nextLong();
+  }
+
+  /** Loading takes long, so it runs beside the control loop. */
+  private void openStore() {
+    copyLoop.execute(() -> {
+      try {
+        Store opened = Stores.open(platform, settings.storeBytes());
+        control.execute(() -> serve(opened));
+      } catch (StorageFailure | UncheckedIOException e) {
+        control.execute(() -> {
+          noteFault(e);
+          control.schedule(REOPEN_AFTER, this::openStore);
+        });
+      }
+    });
+  }
+
+  private void serve(Store opened) {
+    renewIncarnation();
+    fault = null;
+    placement = Placement.NONE;
+    durable =
+        Copies.holdings(
+            opened.shards().stream().boxed().toList(),
+            shard -> requireNonNull(opened.shard(shard)).head());
+    store = opened;
+    LOG.info("The worker is in service with {} copies of shards", opened.shards().cardinality());
+    sendStatus();
+  }
+
+  /**
+   * Takes the worker out of service. Reopening keeps what is intact, and other copies repair the
+   * rest.
+   */
+  private void fail(StorageFailure failure) {
+    Store failed = store;
+    if (failed == null) {
+      return;
+    }
+    store = null;
+    durable = List.of();
+    noteFault(failure);
+    leaveGeneration(() ->
+        copyLoop.execute(() -> {
+          failed.close();
+          control.schedule(REOPEN_AFTER, this::openStore);
+        }));
+    sendStatus();
+  }
+
+  private void noteFault(RuntimeException cause) {
+    String message = String.valueOf(cause.getMessage());
+    if (!message.equals(fault)) {
+      LOG.error("The worker is out of service and will keep trying its disk: {}", message, cause);
+    }
+    fault = message;
+  }
+}

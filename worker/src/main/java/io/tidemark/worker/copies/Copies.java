@@ -1,0 +1,328 @@
+package io.tidemark.worker.copies;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.ShardPlacement;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.runtime.Channel;
+import io.tidemark.storage.Delta;
+import io.tidemark.storage.Shard;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.Stamp;
+import io.tidemark.worker.DataMessage;
+import io.tidemark.worker.WorkerContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copies during one generation. It ships the deltas of the shards that it leads,
+ * applies those of the others, syncs once for each epoch, and fetches what a copy has missed. It
+ * belongs to the control loop.
+ */
+public final class Copies {
+  private static final int MAX_TRANSFERS = 6;
+  private static final int MAX_EARLY_DELTAS = 24;
+
+  /** Past this, copies that no commit waits for fall behind rather than fill the memory. */
+  private static final long MAX_UNSYNCED_BYTES = 256 << 20;
+
+  /** How long a delta may trail its commit before it counts as lost. */
+  private static final long LATE_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final WorkerContext context;
+  private final Transfers transfers;
+  private final SortedMap<Integer, Copy> copies = new TreeMap<>();
+  private Placement placement;
+  private Stamp committed;
+
+  /** A copy whose head lies before this has missed deltas. */
+  private long dueEpoch;
+
+  private long nextDueEpoch;
+  private long dueNanos;
+  private long syncedEpoch;
+  private long syncedNanos;
+  private int syncsRunning;
+  private long unsyncedBytes;
+  private int transfersRunning;
+
+  /** Takes over the store's copies, which must be rolled back and synced. */
+  public Copies(WorkerContext context, Placement placement, Transfers transfers) {
+    this.context = context;
+    this.placement = placement;
+    this.transfers = transfers;
+    committed = placement.base();
+    dueEpoch = committed.epoch();
+    nextDueEpoch = dueEpoch;
+    syncedEpoch = dueEpoch;
+    dueNanos = context.clock().nanos();
+    syncedNanos = dueNanos;
+    context.store().shards().stream()
+        .forEach(shard -> track(shard, context.shard(shard)).durable = context.shard(shard).head());
+    place(placement);
+  }
+
+  /** Follows a change of homes or in-sync sets. */
+  public void place(Placement next) {
+    placement = next;
+    for (int shard = 0; shard < next.shards().size(); shard++) {
+      if (!copies.containsKey(shard) && isHolder(shard)) {
+        track(shard, context.store().create(shard));
+      }
+    }
+  }
+
+  public void committed(Stamp stamp) {
+    if (stamp.epoch() > committed.epoch()) {
+      committed = stamp;
+    }
+  }
+
+  /** Ships deltas that this node has sealed. */
+  public void sealed(List<Delta> deltas) {
+    SortedMap<NodeId, List<Delta>> byNode = new TreeMap<>();
+    for (Delta delta : deltas) {
+      Copy copy = copy(delta.shard());
+      copy.queued = delta.stamp();
+      copy.applied = delta.stamp();
+      placement
+          .shards()
+          .get(delta.shard())
+          .holders()
+          .forEach(node -> byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(delta));
+    }
+    byNode.remove(context.self());
+    byNode.forEach((node, its) ->
+        context
+            .network()
+            .send(node, Channel.DATA, new DataMessage.Deltas(its.getFirst().stamp(), its)));
+    syncIfEpochIsWhole();
+  }
+
+  /** Takes deltas from their leader. */
+  public void receive(List<Delta> deltas) {
+    List<Copy> touched = new ArrayList<>();
+    for (Delta delta : deltas) {
+      Copy copy = copies.get(delta.shard());
+      if (copy != null && (unsyncedBytes < MAX_UNSYNCED_BYTES || isInSync(copy))) {
+        copy.early.put(delta.stamp().epoch(), delta);
+        touched.add(copy);
+      }
+    }
+    applyEarly(touched);
+  }
+
+  /** Does what is due by time. */
+  public void tick() {
+    long now = context.clock().nanos();
+    if (now - dueNanos > LATE_NANOS) {
+      dueNanos = now;
+      dueEpoch = nextDueEpoch;
+      nextDueEpoch = committed.epoch();
+      transfers.expire();
+      copies.values().removeIf(this::removeIfObsolete);
+    }
+    if (syncsRunning == 0
+        && now - syncedNanos > LATE_NANOS
+        && copies.values().stream()
+            .anyMatch(copy -> !copy.transferring && !copy.applied.equals(copy.durable))) {
+      sync();
+    }
+    fetchMissing();
+  }
+
+  public List<ToCoordinator.Holding> durable() {
+    return holdings(copies.keySet(), shard -> copy(shard).durable);
+  }
+
+  /** Groups shards by their heads, leaving out those without one. */
+  public static List<ToCoordinator.Holding> holdings(
+      Collection<Integer> shards, IntFunction<@Nullable Stamp> heads) {
+    Map<Stamp, BitSet> byHead = new LinkedHashMap<>();
+    for (int shard : shards) {
+      Stamp head = heads.apply(shard);
+      if (head != null) {
+        byHead.computeIfAbsent(head, _ -> new BitSet()).set(shard);
+      }
+    }
+    return byHead.entrySet().stream()
+        .map(entry -> new ToCoordinator.Holding(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Returns the other nodes whose deltas for the next commit have not arrived. */
+  public List<NodeId> awaitedLeaders() {
+    return copies.values().stream()
+        .filter(copy -> copy.queued.epoch() <= committed.epoch() && isInSync(copy))
+        .map(copy -> placement.shards().get(copy.shard).leader())
+        .filter(node -> !node.equals(context.self()))
+        .distinct()
+        .toList();
+  }
+
+  private Copy track(int shard, Shard stored) {
+    Copy copy = new Copy(shard, stored.head(), context.clock().nanos());
+    copies.put(shard, copy);
+    return copy;
+  }
+
+  private Copy copy(int shard) {
+    return requireNonNull(copies.get(shard));
+  }
+
+  private boolean isHolder(int shard) {
+    ShardPlacement holders = placement.shards().get(shard);
+    return holders.homes().contains(context.self()) || holders.inSync().contains(context.self());
+  }
+
+  private boolean isInSync(Copy copy) {
+    return placement.shards().get(copy.shard).inSync().contains(context.self());
+  }
+
+  /** Removes a copy that belongs elsewhere, but only once it is outdated and replaced in full. */
+  private boolean removeIfObsolete(Copy copy) {
+    boolean obsolete =
+        !isHolder(copy.shard)
+            && copy.isIdle()
+            && copy.applied.epoch() < dueEpoch
+            && placement.shards().get(copy.shard).inSync().size() >= ShardPlacement.COPIES;
+    if (obsolete) {
+      context.store().remove(copy.shard);
+    }
+    return obsolete;
+  }
+
+  private void applyEarly(List<Copy> touched) {
+    SortedMap<Integer, List<Delta>> byLane = new TreeMap<>();
+    for (Copy copy : touched) {
+      if (!copy.transferring) {
+        for (Delta next = copy.early.get(copy.queued.epoch() + 1);
+            next != null && next.predecessor().equals(copy.queued);
+            next = copy.early.get(copy.queued.epoch() + 1)) {
+          copy.queued = next.stamp();
+          unsyncedBytes += next.changes().length;
+          // One lane for each shard keeps its deltas in order.
+          byLane
+              .computeIfAbsent(
+                  Math.floorMod(
+                      Integer.reverseBytes(copy.shard * 0x9E3779B9), context.lanes().size()),
+                  _ -> new ArrayList<>())
+              .add(next);
+        }
+        // A transfer will bring all that is committed by the time it starts.
+        copy.early.headMap(Math.max(copy.queued.epoch(), dueEpoch), true).clear();
+      }
+      while (copy.early.size() > MAX_EARLY_DELTAS) {
+        copy.early.pollFirstEntry();
+      }
+    }
+    byLane.forEach((lane, deltas) ->
+        context
+            .tenure()
+            .run(
+                context.lanes().get(lane).loop(),
+                () -> {
+                  deltas.forEach(delta -> context.shard(delta.shard()).apply(delta));
+                  context
+                      .tenure()
+                      .report(() -> {
+                        deltas.forEach(delta -> copy(delta.shard()).applied = delta.stamp());
+                        syncIfEpochIsWhole();
+                      });
+                }));
+  }
+
+  private void syncIfEpochIsWhole() {
+    long whole =
+        copies.values().stream()
+            .filter(copy ->
+                isInSync(copy)
+                    || (!copy.transferring
+                        && copy.queued.epoch() >= committed.epoch()
+                        && isHolder(copy.shard)))
+            .mapToLong(copy -> copy.applied.epoch())
+            .min()
+            .orElse(syncedEpoch);
+    if (whole > syncedEpoch) {
+      syncedEpoch = whole;
+      sync();
+    }
+  }
+
+  private void sync() {
+    record Synced(Copy copy, Stamp head, int attempts) {}
+    List<Synced> heads =
+        copies.values().stream()
+            .filter(copy -> !copy.transferring)
+            .map(copy -> new Synced(copy, copy.applied, copy.attempts))
+            .toList();
+    long bytes = unsyncedBytes;
+    syncsRunning++;
+    syncedNanos = context.clock().nanos();
+    context
+        .tenure()
+        .afterSync(
+            context.store(),
+            () -> {
+              syncsRunning--;
+              unsyncedBytes = Math.max(0, unsyncedBytes - bytes);
+              for (Synced synced : heads) {
+                Copy copy = synced.copy;
+                if (copy.attempts == synced.attempts
+                    && (copy.durable == null || copy.durable.epoch() < synced.head.epoch())) {
+                  copy.durable = synced.head;
+                }
+              }
+              context.statusChanged().run();
+            });
+  }
+
+  private void fetchMissing() {
+    long now = context.clock().nanos();
+    for (Copy copy : copies.values()) {
+      if (transfersRunning < MAX_TRANSFERS
+          && copy.applied.epoch() < dueEpoch
+          && copy.isIdle()
+          && now - copy.retryNanos >= 0
+          && isHolder(copy.shard)) {
+        List<NodeId> senders =
+            placement.shards().get(copy.shard).inSync().stream()
+                .filter(node -> !node.equals(context.self()))
+                .toList();
+        if (!senders.isEmpty()) {
+          fetch(copy, senders.get((copy.shard + copy.attempts) % senders.size()));
+        }
+      }
+    }
+  }
+
+  private void fetch(Copy copy, NodeId sender) {
+    copy.transferring = true;
+    copy.attempts++;
+    copy.durable = null;
+    transfersRunning++;
+    transfers.fetch(
+        copy.shard,
+        sender,
+        committed,
+        head -> {
+          transfersRunning--;
+          copy.transferring = false;
+          copy.retryNanos = context.clock().nanos() + (head.equals(copy.applied) ? LATE_NANOS : 0);
+          copy.queued = head;
+          copy.applied = head;
+          applyEarly(List.of(copy));
+          fetchMissing();
+        });
+  }
+}

@@ -1,0 +1,41 @@
+package io.tidemark.worker.copies;
+
+import io.tidemark.storage.Delta;
+import io.tidemark.types.Stamp;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the control loop knows of one local copy of a shard. */
+final class Copy {
+  final int shard;
+
+  /** Deltas that cannot be applied yet, by epoch. */
+  final NavigableMap<Long, Delta> early = new TreeMap<>();
+
+  /** The head once the lanes have applied all that they were given. */
+  Stamp queued;
+
+  Stamp applied;
+
+  /** What the disk is known to hold. Null if nothing is, as during a transfer. */
+  @Nullable Stamp durable;
+
+  boolean transferring;
+
+  /** How many transfers have begun. */
+  int attempts;
+
+  long retryNanos;
+
+  Copy(int shard, Stamp head, long nowNanos) {
+    this.shard = shard;
+    this.queued = head;
+    this.applied = head;
+    this.retryNanos = nowNanos;
+  }
+
+  boolean isIdle() {
+    return !transferring && queued.equals(applied);
+  }
+}

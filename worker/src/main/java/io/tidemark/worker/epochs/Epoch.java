@@ -1,0 +1,40 @@
+package io.tidemark.worker.epochs;
+
+import io.tidemark.plan.ViewError;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.EpochResult;
+import io.tidemark.types.Stamp;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One epoch on one worker, from its plan until it is sealed. The control loop owns its fields. */
+final class Epoch {
+  final EpochPlan plan;
+  final Program program;
+  final Outbox sourceOutput;
+  final List<EpochResult.Reading> readings = new ArrayList<>();
+  final List<ViewError> errors = new ArrayList<>();
+  int mostEvents;
+  int lanesReading;
+  long timeMicros;
+
+  /** The stage that is running, or else the last one that this node finished. */
+  int stage;
+
+  boolean running = true;
+
+  Epoch(EpochPlan plan, Program program, Outbox sourceOutput, int lanes) {
+    this.plan = plan;
+    this.program = program;
+    this.sourceOutput = sourceOutput;
+    this.lanesReading = lanes;
+  }
+
+  Stamp stamp() {
+    return plan.stamp();
+  }
+
+  EpochResult result() {
+    return new EpochResult(stamp().epoch(), readings, errors, mostEvents);
+  }
+}

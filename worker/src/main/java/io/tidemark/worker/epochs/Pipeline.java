@@ -1,0 +1,234 @@
+package io.tidemark.worker.epochs;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.ShardRequest;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToWorker;
+import io.tidemark.query.ShardRequests;
+import io.tidemark.storage.Delta;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.Stamp;
+import io.tidemark.worker.DataMessage;
+import io.tidemark.worker.WorkerContext;
+import io.tidemark.worker.sources.Intake;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * A member's part in the epochs of one generation. Sources run ahead by a few epochs; shards go
+ * through one epoch at a time, stage by stage, each stage once every member's barrier for the one
+ * before is in. It belongs to the control loop.
+ */
+public final class Pipeline {
+  private final WorkerContext context;
+  private final Placement placement;
+  private final Consumer<List<Delta>> onSealed;
+  private final List<NodeId> members;
+  private final int[] ledShards;
+  private final List<SourcePump> pumps;
+  private final WriteSequencer writes;
+  private final Map<Long, ToWorker.Barrier> earlyBarriers = new HashMap<>();
+  private final Map<Long, Inbox> inboxes = new HashMap<>();
+
+  /** Those that are not sealed yet, oldest first. The last is open. */
+  private final Deque<Epoch> epochs = new ArrayDeque<>();
+
+  private final Deque<EpochResult> uncommitted = new ArrayDeque<>();
+  private long opened;
+
+  /** Starts to wait for barriers. The shards that this node leads must stand at the base. */
+  public Pipeline(
+      WorkerContext context,
+      Placement placement,
+      ShardRequests requests,
+      Consumer<List<Delta>> onSealed) {
+    this.context = context;
+    this.placement = placement;
+    this.onSealed = onSealed;
+    members = placement.memberNodes();
+    ledShards = IntStream.range(0, placement.shards().size()).filter(this::leads).toArray();
+    int lanes = context.lanes().size();
+    SourcePump.Listener listener = new SourceOutput();
+    pumps =
+        IntStream.range(0, lanes)
+            .mapToObj(lane ->
+                new SourcePump(
+                    context,
+                    new Intake.Share(members.indexOf(context.self()), members.size(), lane, lanes),
+                    listener))
+            .toList();
+    writes = new WriteSequencer(context.network(), requests);
+    opened = placement.base().epoch();
+  }
+
+  public void receive(ToWorker.Barrier barrier) {
+    if (barrier.next().stamp().epoch() > opened) {
+      earlyBarriers.put(barrier.next().stamp().epoch(), barrier);
+    }
+    for (ToWorker.Barrier due = earlyBarriers.remove(opened + 1);
+        due != null;
+        due = earlyBarriers.remove(opened + 1)) {
+      open(due);
+    }
+  }
+
+  public void receive(NodeId sender, DataMessage.Rows rows) {
+    inbox(rows.stamp()).add(sender, rows);
+    advance();
+  }
+
+  public void receive(NodeId gateway, ShardRequest.Write write) {
+    if (leads(Dataflow.SINGLETON_SHARD)) {
+      boolean first = !writes.hasWaiting();
+      writes.offer(gateway, write);
+      if (first) {
+        context.statusChanged().run();
+      }
+    }
+  }
+
+  public void committed(long epoch) {
+    uncommitted.removeIf(result -> result.epoch() <= epoch);
+    writes.committed(epoch);
+  }
+
+  /** Describes this node's progress, given whose deltas it lacks for the next commit. */
+  public ToCoordinator.Work work(List<NodeId> awaitedLeaders) {
+    Epoch oldest = epochs.peekFirst();
+    List<NodeId> waitingFor =
+        !uncommitted.isEmpty()
+            ? awaitedLeaders
+            : oldest == null || oldest.running
+                ? List.of()
+                : inbox(oldest.stamp()).missing(oldest.stage, members);
+    SortedMap<RelationId, Long> oldestUnread = new TreeMap<>();
+    List<SortedMap<RelationId, Long>> byLane =
+        pumps.stream().map(SourcePump::oldestUnreadMillis).toList();
+    byLane.forEach(
+        lane -> lane.forEach((source, millis) -> oldestUnread.merge(source, millis, Math::min)));
+    byLane.forEach(lane -> oldestUnread.keySet().retainAll(lane.keySet()));
+    return new ToCoordinator.Work(
+        placement.generation(),
+        opened,
+        List.copyOf(uncommitted),
+        waitingFor,
+        oldestUnread,
+        writes.hasWaiting());
+  }
+
+  private boolean leads(int shard) {
+    return placement.shards().get(shard).leader().equals(context.self());
+  }
+
+  private Inbox inbox(Stamp stamp) {
+    return inboxes.computeIfAbsent(stamp.epoch(), _ -> new Inbox());
+  }
+
+  private void open(ToWorker.Barrier barrier) {
+    EpochPlan plan = barrier.next();
+    Epoch closing = epochs.peekLast();
+    if (closing != null) {
+      closing.timeMicros = barrier.timeMicros();
+    }
+    Program program =
+        plan.catalog() == null
+            ? requireNonNull(closing).program
+            : new Program(plan.catalog(), placement.shards().size(), pumps.size());
+    Epoch epoch =
+        new Epoch(
+            plan, program, new Outbox(context.network(), placement, plan.stamp(), 0), pumps.size());
+    epochs.add(epoch);
+    opened = plan.stamp().epoch();
+    pumps.forEach(pump -> pump.turn(epoch));
+  }
+
+  /** Starts the oldest epoch's next stage if all its input is here. */
+  private void advance() {
+    Epoch epoch = epochs.peekFirst();
+    if (epoch == null
+        || epoch.running
+        || !inbox(epoch.stamp()).missing(epoch.stage, members).isEmpty()) {
+      return;
+    }
+    epoch.stage++;
+    epoch.running = true;
+    StageRun run =
+        new StageRun(
+            context,
+            epoch,
+            ledShards,
+            inbox(epoch.stamp()).take(epoch.stage),
+            epoch.stage == 1 ? writes.take(epoch.stamp().epoch()) : null);
+    Outbox outbox = new Outbox(context.network(), placement, epoch.stamp(), epoch.stage);
+    int[] lanesLeft = {pumps.size()};
+    for (int i = 0; i < pumps.size(); i++) {
+      int lane = i;
+      context
+          .tenure()
+          .run(
+              context.lanes().get(lane).loop(),
+              () -> {
+                StageRun.Share share = run.work(lane);
+                context
+                    .tenure()
+                    .report(() -> {
+                      collect(epoch, outbox, share.output());
+                      onSealed.accept(share.deltas());
+                      if (--lanesLeft[0] == 0) {
+                        finishStage(epoch, outbox);
+                      }
+                    });
+              });
+    }
+  }
+
+  private static void collect(Epoch epoch, Outbox outbox, Dataflow.Output output) {
+    outbox.add(output.parcels());
+    epoch.errors.addAll(output.errors());
+  }
+
+  private void finishStage(Epoch epoch, Outbox outbox) {
+    epoch.running = false;
+    if (epoch.stage < epoch.program.plan().lastStage()) {
+      outbox.finish();
+      return;
+    }
+    epochs.removeFirst();
+    inboxes.remove(epoch.stamp().epoch());
+    uncommitted.add(epoch.result());
+    context.statusChanged().run();
+    advance();
+  }
+
+  private final class SourceOutput implements SourcePump.Listener {
+    @Override
+    public void produced(Epoch epoch, Dataflow.Output output) {
+      collect(epoch, epoch.sourceOutput, output);
+      epoch.sourceOutput.flush();
+    }
+
+    @Override
+    public void reachedBarrier(
+        Epoch epoch, Dataflow.Output output, List<EpochResult.Reading> readings, int events) {
+      collect(epoch, epoch.sourceOutput, output);
+      epoch.readings.addAll(readings);
+      epoch.mostEvents = Math.max(epoch.mostEvents, events);
+      if (--epoch.lanesReading == 0) {
+        finishStage(epoch, epoch.sourceOutput);
+      }
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package io.tidemark.worker.epochs;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.protocol.EpochResult;
+import io.tidemark.types.RelationId;
+import io.tidemark.worker.Lane;
+import io.tidemark.worker.WorkerContext;
+import io.tidemark.worker.sources.Intake;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs stage 0 on one lane: reads events for the open epoch, in bounded steps, up to its budget.
+ */
+final class SourcePump {
+  /** An idle lane lets events gather, since small batches cost much more for each event. */
+  private static final Duration IDLE = Duration.ofMillis(4);
+
+  private static final int BUSY_EVENTS = 2048;
+  private static final long FLUSH_BYTES = 4 << 20;
+  private static final long BACKLOG_REFRESH_NANOS = Duration.ofMillis(20).toNanos();
+
+  private final WorkerContext context;
+  private final Lane lane;
+  private final Intake.Share share;
+  private final Listener listener;
+  private @Nullable Epoch open;
+  private int events;
+  private long refreshedNanos;
+  private volatile SortedMap<RelationId, Long> oldestUnreadMillis = Collections.emptySortedMap();
+
+  /** Gets a pump's output, on the control loop. */
+  interface Listener {
+    void produced(Epoch epoch, Dataflow.Output output);
+
+    void reachedBarrier(
+        Epoch epoch, Dataflow.Output output, List<EpochResult.Reading> readings, int events);
+  }
+
+  SourcePump(WorkerContext context, Intake.Share share, Listener listener) {
+    this.context = context;
+    this.lane = context.lanes().get(share.lane());
+    this.share = share;
+    this.listener = listener;
+  }
+
+  /** Ends the open epoch, if there is one, and goes on with the next. */
+  void turn(Epoch next) {
+    context
+        .tenure()
+        .run(
+            lane.loop(),
+            () -> {
+              Epoch closing = open;
+              if (closing == null) {
+                context.tenure().run(lane.loop(), this::step);
+              } else {
+                Dataflow.Output output = closing.program.forSources(share.lane()).flush();
+                List<EpochResult.Reading> readings = lane.intake().readings();
+                int read = events;
+                context
+                    .tenure()
+                    .report(() -> listener.reachedBarrier(closing, output, readings, read));
+              }
+              open = next;
+              events = 0;
+              lane.intake()
+                  .open(next.plan, next.program.catalog(), next.program.plan()::columnsRead, share);
+            });
+  }
+
+  /** Safe from any thread. */
+  SortedMap<RelationId, Long> oldestUnreadMillis() {
+    return oldestUnreadMillis;
+  }
+
+  private void step() {
+    Epoch epoch = requireNonNull(open);
+    Dataflow dataflow = epoch.program.forSources(share.lane());
+    int read = events < epoch.plan.eventBudget() ? lane.intake().poll(dataflow) : 0;
+    events += read;
+    if (dataflow.pendingBytes() > FLUSH_BYTES) {
+      Dataflow.Output output = dataflow.flush();
+      context.tenure().report(() -> listener.produced(epoch, output));
+    }
+    if (context.clock().nanos() - refreshedNanos > BACKLOG_REFRESH_NANOS || refreshedNanos == 0) {
+      refreshedNanos = context.clock().nanos();
+      oldestUnreadMillis = lane.intake().oldestUnreadMillis();
+    }
+    if (read >= BUSY_EVENTS) {
+      context.tenure().run(lane.loop(), this::step);
+    } else {
+      context.tenure().runLater(lane.loop(), IDLE, this::step);
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.tidemark.worker.epochs;
+
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.storage.Delta;
+import io.tidemark.storage.Shard;
+import io.tidemark.worker.WorkerContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stage of one epoch over all shards that this node leads. Lanes take shards one by one, so a
+ * hot shard delays one lane and the others share the rest. The last stage also seals each shard.
+ */
+final class StageRun {
+  private final WorkerContext context;
+  private final Epoch epoch;
+  private final int stage;
+  private final int[] shards;
+  private final Map<Integer, List<byte[]>> parcels;
+  private final WriteSequencer.@Nullable Turn writes;
+  private final Dataflow.EpochContext epochContext;
+  private final AtomicInteger next = new AtomicInteger();
+
+  /** What one lane made. */
+  record Share(Dataflow.Output output, List<Delta> deltas) {}
+
+  StageRun(
+      WorkerContext context,
+      Epoch epoch,
+      int[] shards,
+      Map<Integer, List<byte[]>> parcels,
+      WriteSequencer.@Nullable Turn writes) {
+    this.context = context;
+    this.epoch = epoch;
+    this.stage = epoch.stage;
+    this.shards = shards;
+    this.parcels = parcels;
+    this.writes = writes;
+    this.epochContext =
+        new Dataflow.EpochContext(epoch.timeMicros, epoch.program.backfill(epoch.plan));
+  }
+
+  /** Works on a lane until no shard is left. */
+  Share work(int lane) {
+    Dataflow dataflow = epoch.program.forStages(lane);
+    List<Delta> deltas = new ArrayList<>();
+    for (int i = next.getAndIncrement();
+        i < shards.length && !context.tenure().hasEnded();
+        i = next.getAndIncrement()) {
+      Shard shard = context.shard(shards[i]);
+      if (writes != null && shards[i] == Dataflow.SINGLETON_SHARD) {
+        writes.run(
+            epoch.program.catalog(),
+            shard.writer(),
+            (table, changes) -> dataflow.tableChanged(table, changes, epochContext.backfill()));
+      }
+      dataflow.runStage(
+          stage,
+          shards[i],
+          parcels.getOrDefault(shards[i], List.of()),
+          shard.writer(),
+          epochContext);
+      if (stage == dataflow.lastStage()) {
+        deltas.add(shard.seal(epoch.stamp()));
+      }
+    }
+    return new Share(dataflow.flush(), deltas);
+  }
+}

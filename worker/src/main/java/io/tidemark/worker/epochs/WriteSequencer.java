@@ -1,0 +1,156 @@
+package io.tidemark.worker.epochs;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.protocol.Outcome;
+import io.tidemark.protocol.Receipts;
+import io.tidemark.protocol.RequestId;
+import io.tidemark.protocol.ShardRequest.Write;
+import io.tidemark.protocol.ShardResponse;
+import io.tidemark.query.ShardRequests;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.Network;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts users' writes in order and into epochs. Each outcome is stored in the same shard and epoch
+ * as the rows, so a write that is sent again after a recovery runs only if it was rolled back.
+ */
+final class WriteSequencer {
+  /** Relation 0 is no relation of any catalog. The table maps a client to its {@link Receipts}. */
+  private static final TableId RECEIPTS = new TableId(new RelationId(0), 0, false);
+
+  private static final long MAX_QUEUED_BYTES = 256 << 20;
+
+  private final Network network;
+  private final ShardRequests requests;
+  private final Set<List<Long>> unanswered = new HashSet<>();
+  private final Deque<Turn> uncommitted = new ArrayDeque<>();
+  private List<Queued> queue = new ArrayList<>();
+  private long queuedBytes;
+
+  private record Queued(NodeId gateway, Write write) {
+    List<Long> key() {
+      return List.of(write.id().client(), write.id().sequence());
+    }
+  }
+
+  WriteSequencer(Network network, ShardRequests requests) {
+    this.network = network;
+    this.requests = requests;
+  }
+
+  /** Queues a write. One that does not fit is dropped, and the gateway sends it again. */
+  void offer(NodeId gateway, Write write) {
+    Queued queued = new Queued(gateway, write);
+    if (queuedBytes < MAX_QUEUED_BYTES && unanswered.add(queued.key())) {
+      queue.add(queued);
+      queuedBytes += write.request().length;
+    }
+  }
+
+  boolean hasWaiting() {
+    return !queue.isEmpty();
+  }
+
+  /** Gives the waiting writes to an epoch, or returns null if there are none. */
+  @Nullable Turn take(long epoch) {
+    if (queue.isEmpty()) {
+      return null;
+    }
+    Turn turn = new Turn(epoch, queue);
+    uncommitted.add(turn);
+    queue = new ArrayList<>();
+    queuedBytes = 0;
+    return turn;
+  }
+
+  /** Answers writes up to a committed epoch. Failures wait too: their cause may be rolled back. */
+  void committed(long epoch) {
+    while (!uncommitted.isEmpty() && uncommitted.getFirst().epoch <= epoch) {
+      uncommitted.removeFirst().answer();
+    }
+  }
+
+  /** The writes of one epoch. */
+  final class Turn {
+    private final long epoch;
+    private final List<Queued> writes;
+    private final SortedMap<Long, Receipts> receipts = new TreeMap<>();
+
+    private Turn(long epoch, List<Queued> writes) {
+      this.epoch = epoch;
+      this.writes = writes;
+    }
+
+    /** Runs the writes, on the lane that has the shard. */
+    void run(Catalog catalog, ShardWriter shard, BiConsumer<RelationId, Batch> changes) {
+      for (Queued queued : writes) {
+        RequestId id = queued.write.id();
+        Receipts known = receipts.computeIfAbsent(id.client(), client -> load(shard, client));
+        if (known.isNew(id)) {
+          receipts.put(id.client(), known.with(id, execute(queued.write, catalog, shard, changes)));
+        }
+      }
+      receipts.forEach(
+          (client, updated) -> shard.put(RECEIPTS, key(client), single(Codec.encode(updated))));
+    }
+
+    private Outcome execute(
+        Write write, Catalog catalog, ShardWriter shard, BiConsumer<RelationId, Batch> changes) {
+      try {
+        return new Outcome.Done(requests.write(write.request(), catalog, shard, changes));
+      } catch (SqlException e) {
+        return Outcome.Failed.of(e);
+      }
+    }
+
+    private void answer() {
+      for (Queued queued : writes) {
+        unanswered.remove(queued.key());
+        RequestId id = queued.write.id();
+        Outcome outcome = requireNonNull(receipts.get(id.client())).outcomeOf(id);
+        if (outcome != null) {
+          network.send(
+              queued.gateway, Channel.RESPONSE, new ShardResponse.Written(id, epoch, outcome));
+        }
+      }
+    }
+  }
+
+  private static Receipts load(ShardReader shard, long client) {
+    BytesVector value = new BytesVector();
+    shard.get(RECEIPTS, key(client), value);
+    return value.isNull(0) ? Receipts.NONE : Codec.decode(value.bytes(0), Receipts.class);
+  }
+
+  private static BytesVector key(long client) {
+    return single(ByteBuffer.allocate(Long.BYTES).putLong(client).array());
+  }
+
+  private static BytesVector single(byte[] bytes) {
+    BytesVector vector = new BytesVector();
+    vector.add(bytes);
+    return vector;
+  }
+}

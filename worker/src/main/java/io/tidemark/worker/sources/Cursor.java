@@ -1,0 +1,101 @@
+package io.tidemark.worker.sources;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.plan.Relation;
+import java.util.BitSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A position in each of a lane's partitions of one source, and the reader that moves them. */
+final class Cursor implements AutoCloseable {
+  private final Connectors connectors;
+  private final Relation.Source source;
+  private final SortedMap<Integer, Long> positions = new TreeMap<>();
+  private String identity = "";
+  private BitSet columns = new BitSet();
+  private @Nullable SourceReader reader;
+
+  Cursor(Connectors connectors, Relation.Source source) {
+    this.connectors = connectors;
+    this.source = source;
+  }
+
+  /**
+   * Takes on the partitions. Those that it has already never go back, unless it {@code rewinds}
+   * because what it read since the starts was rolled back.
+   */
+  void assign(
+      String logIdentity, BitSet columnsRead, int[] partitions, long[] starts, boolean rewinds) {
+    SortedMap<Integer, Long> before = positions();
+    if (!logIdentity.equals(identity)
+        || !columnsRead.equals(columns)
+        || (rewinds && failure() != null)) {
+      close();
+    }
+    identity = logIdentity;
+    columns = columnsRead;
+    positions.clear();
+    for (int partition : partitions) {
+      long reached = before.getOrDefault(partition, -1L);
+      long position = rewinds ? starts[partition] : Math.max(reached, starts[partition]);
+      positions.put(partition, position);
+      if (reader != null && position != reached) {
+        reader.seek(identity, partition, position);
+      }
+    }
+    if (reader != null) {
+      before.keySet().stream()
+          .filter(partition -> !positions.containsKey(partition))
+          .forEach(reader::unassign);
+    }
+  }
+
+  /** Returns a copy of the positions. */
+  SortedMap<Integer, Long> positions() {
+    SourceReader open = reader;
+    if (open != null) {
+      positions.replaceAll((partition, _) -> open.position(partition));
+    }
+    return new TreeMap<>(positions);
+  }
+
+  int poll(int maxEvents, long horizonMillis, SourceReader.Sink sink) {
+    return positions.isEmpty() ? 0 : reader().poll(maxEvents, horizonMillis, sink);
+  }
+
+  void limit(SortedMap<Integer, Long> ends) {
+    ends.forEach((partition, end) -> reader().limit(partition, end));
+  }
+
+  long oldestUnreadMillis() {
+    if (positions.isEmpty()) {
+      return SourceReader.UNLIMITED;
+    }
+    return reader == null ? SourceReader.Backlog.UNKNOWN : reader.backlog().oldestMillis();
+  }
+
+  @Nullable String failure() {
+    return reader == null ? null : reader.failure().orElse(null);
+  }
+
+  /** Lets go of the reader and keeps the positions. The next poll opens another. */
+  @Override
+  public void close() {
+    if (reader != null) {
+      positions();
+      reader.close();
+      reader = null;
+    }
+  }
+
+  private SourceReader reader() {
+    if (reader == null) {
+      SourceReader opened = connectors.reader(source, columns);
+      positions.forEach((partition, position) -> opened.seek(identity, partition, position));
+      reader = opened;
+    }
+    return reader;
+  }
+}

@@ -1,0 +1,112 @@
+package io.tidemark.worker.sources;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.EpochResult;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.RelationId;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * All that one lane reads. It outlives generations, so that a recovery seeks its readers back
+ * rather than connecting them again. It belongs to the lane's loop.
+ */
+public final class Intake {
+  private static final int BATCH_EVENTS = 4096;
+
+  /** While live events keep a lane busy, replays get one turn in this many. */
+  private static final int REPLAY_TURN = 4;
+
+  private final Connectors connectors;
+  private final Clock clock;
+  private final SortedMap<RelationId, SourceIntake> sources = new TreeMap<>();
+  private long generation = -1;
+  private int turns;
+
+  /**
+   * Which partitions a lane reads: they go round the members, and then round each member's lanes.
+   */
+  public record Share(int member, int members, int lane, int lanes) {
+    int[] partitions(RelationId source, int count) {
+      return IntStream.range(0, count)
+          .filter(partition -> {
+            int slot = partition + source.value();
+            return slot % members == member && slot / members % lanes == lane;
+          })
+          .toArray();
+    }
+  }
+
+  public Intake(Connectors connectors, Clock clock) {
+    this.connectors = connectors;
+    this.clock = clock;
+  }
+
+  /** Prepares for an epoch. The first of a generation takes all readers back to the commit. */
+  public void open(
+      EpochPlan plan, Catalog catalog, Function<RelationId, BitSet> columnsRead, Share share) {
+    boolean rewinds = plan.stamp().generation() != generation;
+    generation = plan.stamp().generation();
+    retain(plan.feeds().stream().map(EpochPlan.Feed::source).collect(Collectors.toSet()));
+    for (EpochPlan.Feed feed : plan.feeds()) {
+      sources
+          .computeIfAbsent(
+              feed.source(),
+              id -> new SourceIntake(connectors, clock, (Relation.Source) catalog.get(id)))
+          .open(
+              feed,
+              catalog,
+              columnsRead.apply(feed.source()),
+              share.partitions(feed.source(), feed.starts().length),
+              rewinds);
+    }
+  }
+
+  /** Reads a batch from each source, and returns the number of events. */
+  public int poll(Dataflow dataflow) {
+    int events = 0;
+    for (SourceIntake source : sources.values()) {
+      events += source.pollLive(BATCH_EVENTS, dataflow);
+    }
+    if (events < BATCH_EVENTS || ++turns % REPLAY_TURN == 0) {
+      for (SourceIntake source : sources.values()) {
+        events += source.pollReplays(BATCH_EVENTS, dataflow);
+      }
+    }
+    return events;
+  }
+
+  public SortedMap<RelationId, Long> oldestUnreadMillis() {
+    SortedMap<RelationId, Long> oldest = new TreeMap<>();
+    sources.forEach((id, source) -> oldest.put(id, source.oldestUnreadMillis()));
+    return oldest;
+  }
+
+  public List<EpochResult.Reading> readings() {
+    return sources.values().stream().flatMap(source -> source.readings().stream()).toList();
+  }
+
+  /** Closes all readers. */
+  public void clear() {
+    retain(Set.of());
+  }
+
+  private void retain(Set<RelationId> kept) {
+    sources.forEach((id, source) -> {
+      if (!kept.contains(id)) {
+        source.close();
+      }
+    });
+    sources.keySet().retainAll(kept);
+  }
+}

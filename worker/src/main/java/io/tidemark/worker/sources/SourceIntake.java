@@ -1,0 +1,170 @@
+package io.tidemark.worker.sources;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.EpochResult;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.RelationId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane's reading of one source. A new view has a cursor of its own, which may not pass the live
+ * one. Once the two are level, the live cursor feeds that view too.
+ */
+final class SourceIntake implements AutoCloseable {
+  /**
+   * A replay this close is met by holding the live cursor, which it could otherwise chase for ever.
+   */
+  private static final long MEETING_DISTANCE = 20_000;
+
+  /** The longest that the live cursor is held in one epoch. */
+  private static final long MEETING_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final Connectors connectors;
+  private final Clock clock;
+  private final Relation.Source source;
+  private final Cursor live;
+  private final SortedMap<RelationId, Cursor> replays = new TreeMap<>();
+  private final SortedSet<RelationId> joined = new TreeSet<>();
+  private final Set<RelationId> liveViews = new HashSet<>();
+  private boolean reading;
+  private long horizonMillis;
+  private long openedNanos;
+
+  SourceIntake(Connectors connectors, Clock clock, Relation.Source source) {
+    this.connectors = connectors;
+    this.clock = clock;
+    this.source = source;
+    this.live = new Cursor(connectors, source);
+  }
+
+  /** Prepares for an epoch. */
+  void open(
+      EpochPlan.Feed feed, Catalog catalog, BitSet columns, int[] partitions, boolean rewinds) {
+    reading = feed.reading();
+    horizonMillis = feed.horizonMillis();
+    openedNanos = clock.nanos();
+    live.assign(feed.identity(), columns, partitions, feed.starts(), rewinds);
+    if (!reading) {
+      live.close();
+    }
+    Set<RelationId> building =
+        rewinds
+            ? Set.of()
+            : feed.replays().stream().map(EpochPlan.Replay::view).collect(Collectors.toSet());
+    joined.retainAll(building);
+    List.copyOf(replays.keySet()).stream()
+        .filter(view -> !building.contains(view))
+        .forEach(this::endReplay);
+    for (EpochPlan.Replay replay : feed.replays()) {
+      if (!joined.contains(replay.view())) {
+        replays
+            .computeIfAbsent(replay.view(), _ -> new Cursor(connectors, source))
+            .assign(feed.identity(), columns, partitions, replay.starts(), false);
+      }
+    }
+    liveViews.clear();
+    liveViews.addAll(joined);
+    catalog.views().filter(view -> !view.building()).map(Relation::id).forEach(liveViews::add);
+    joinLevelReplays();
+  }
+
+  /** Reads a batch for the live views, and returns its size. */
+  int pollLive(int maxEvents, Dataflow dataflow) {
+    if (!reading
+        || (!replays.isEmpty()
+            && clock.nanos() - openedNanos < MEETING_NANOS
+            && isAnyReplayClose())) {
+      return 0;
+    }
+    return live.poll(
+        maxEvents, horizonMillis, new Ingestion(dataflow, source, liveViews::contains, true));
+  }
+
+  /** Reads a batch for each view that replays history, and returns the total size. */
+  int pollReplays(int maxEvents, Dataflow dataflow) {
+    if (replays.isEmpty()) {
+      return 0;
+    }
+    int events = 0;
+    for (Map.Entry<RelationId, Cursor> replay : replays.entrySet()) {
+      replay.getValue().limit(live.positions());
+      events +=
+          replay
+              .getValue()
+              .poll(
+                  maxEvents,
+                  SourceReader.UNLIMITED,
+                  new Ingestion(dataflow, source, replay.getKey()::equals, false));
+    }
+    joinLevelReplays();
+    return events;
+  }
+
+  long oldestUnreadMillis() {
+    return live.oldestUnreadMillis();
+  }
+
+  /** Returns where all cursors stand. */
+  List<EpochResult.Reading> readings() {
+    List<EpochResult.Reading> readings = new ArrayList<>();
+    readings.add(reading(null, live));
+    joined.forEach(view -> readings.add(reading(view, live)));
+    replays.forEach((view, cursor) -> readings.add(reading(view, cursor)));
+    return readings;
+  }
+
+  @Override
+  public void close() {
+    live.close();
+    replays.values().forEach(Cursor::close);
+  }
+
+  private EpochResult.Reading reading(@Nullable RelationId view, Cursor cursor) {
+    return new EpochResult.Reading(
+        source.id(), view, cursor.positions(), cursor.oldestUnreadMillis(), cursor.failure());
+  }
+
+  private boolean isAnyReplayClose() {
+    long livePosition = total(live);
+    return replays.values().stream()
+        .mapToLong(replay -> livePosition - total(replay))
+        .anyMatch(gap -> gap > 0 && gap < MEETING_DISTANCE);
+  }
+
+  private void joinLevelReplays() {
+    for (RelationId view : List.copyOf(replays.keySet())) {
+      if (requireNonNull(replays.get(view)).positions().equals(live.positions())) {
+        endReplay(view);
+        joined.add(view);
+        liveViews.add(view);
+      }
+    }
+  }
+
+  private void endReplay(RelationId view) {
+    requireNonNull(replays.remove(view)).close();
+  }
+
+  private static long total(Cursor cursor) {
+    return cursor.positions().values().stream().mapToLong(Long::longValue).sum();
+  }
+}
