@@ -24,5 +24,34 @@
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-gateway</artifactId>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../examples/marrowgate</directory>
+        <targetPath>io/tidemark/server/demo</targetPath>
+        <includes>
+          <include>sources.sql</include>
+          <include>views.sql</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

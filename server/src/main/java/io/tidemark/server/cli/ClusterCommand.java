@@ -1,0 +1,174 @@
+package io.tidemark.server.cli;
+
+import io.tidemark.server.local.ClusterDescription;
+import io.tidemark.server.local.ClusterFolder;
+import io.tidemark.server.local.CommandFailure;
+import io.tidemark.server.local.NodeStatus;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The commands for a cluster on this machine. */
+@Command(
+    name = "cluster",
+    description = "Runs a cluster on this machine.",
+    subcommands = {ClusterCommand.Up.class, ClusterCommand.Down.class, ClusterCommand.Status.class})
+final class ClusterCommand {
+  @SuppressWarnings("NullAway.Init") // picocli fills in the options.
+  static final class FolderOption {
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "DIR",
+        description = "The cluster's folder.")
+    Path dir;
+
+    ClusterFolder folder() {
+      return new ClusterFolder(dir);
+    }
+  }
+
+  @Command(
+      name = "up",
+      description = "Creates a cluster, or starts those of its nodes that are not running.",
+      sortOptions = false)
+  static final class Up implements Callable<Integer> {
+    @Mixin FolderOption where = new FolderOption();
+
+    @Option(
+        names = "--nodes",
+        paramLabel = "N",
+        converter = Positive.class,
+        description = "The number of node processes. Default: 3.")
+    @Nullable Integer nodes;
+
+    @Option(
+        names = "--base-port",
+        paramLabel = "P",
+        converter = Positive.class,
+        description =
+            "All ports lie in P to P + 10 N; the first node's SQL is on P. Default: 5440.")
+    @Nullable Integer basePort;
+
+    @Option(
+        names = "--memory",
+        paramLabel = "SIZE",
+        converter = MemorySize.class,
+        description =
+            "Each node's budget. Default: an equal share of half of the machine's memory.")
+    @Nullable Long memoryBytes;
+
+    @Option(
+        names = "--shards",
+        paramLabel = "N",
+        converter = Positive.class,
+        description = "The number of shards. Default: 256.")
+    @Nullable Integer shards;
+
+    @Option(
+        names = "--timeout",
+        paramLabel = "SECONDS",
+        converter = Positive.class,
+        description = "How long to wait for SQL. Default: ${DEFAULT-VALUE}.")
+    int timeoutSeconds = 120;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      ClusterFolder folder = where.folder();
+      try (Closeable _ = folder.lock()) {
+        ClusterDescription cluster;
+        if (folder.holdsCluster()) {
+          cluster = updated(folder.description());
+          folder.describe(cluster);
+        } else {
+          cluster = fresh();
+          folder.create(cluster);
+        }
+        folder.startMissingNodes(Duration.ofSeconds(timeoutSeconds));
+        System.out.println("The cluster is up. Connect with: " + cluster.psqlCommand());
+      }
+      return 0;
+    }
+
+    private ClusterDescription fresh() {
+      int count = Objects.requireNonNullElse(nodes, ClusterDescription.DEFAULT_NODES);
+      long share = Math.max(MemorySize.LEAST_BYTES, MemorySize.halfOfThisMachine() / count);
+      return new ClusterDescription(
+          UUID.randomUUID().toString(),
+          count,
+          Objects.requireNonNullElse(basePort, ClusterDescription.DEFAULT_BASE_PORT),
+          Objects.requireNonNullElse(memoryBytes, share),
+          Objects.requireNonNullElse(shards, ClusterDescription.DEFAULT_SHARDS));
+    }
+
+    private ClusterDescription updated(ClusterDescription old) {
+      checkUnchanged("--nodes", nodes, old.nodes());
+      checkUnchanged("--base-port", basePort, old.basePort());
+      checkUnchanged("--shards", shards, old.shards());
+      return new ClusterDescription(
+          old.clusterId(),
+          old.nodes(),
+          old.basePort(),
+          Objects.requireNonNullElse(memoryBytes, old.memoryBytes()),
+          old.shards());
+    }
+
+    private static void checkUnchanged(String option, @Nullable Integer given, int original) {
+      if (given != null && given != original) {
+        throw new CommandFailure(
+            "this cluster was created with %s %d, which cannot change".formatted(option, original));
+      }
+    }
+  }
+
+  @Command(name = "down", description = "Stops the nodes and keeps their data.")
+  static final class Down implements Callable<Integer> {
+    @Mixin FolderOption where = new FolderOption();
+
+    @Override
+    public Integer call() throws InterruptedException {
+      where.folder().stopNodes();
+      return 0;
+    }
+  }
+
+  @Command(name = "status", description = "Lists the nodes.")
+  static final class Status implements Runnable {
+    private static final String ROW = "%-8s %-27s %-8s %-8s %s%n";
+
+    @Mixin FolderOption where = new FolderOption();
+
+    @Option(names = "--json", description = "Prints JSON.")
+    boolean json;
+
+    @Override
+    public void run() {
+      List<NodeStatus> nodes = where.folder().status();
+      if (json) {
+        System.out.println(JsonMapper.shared().writeValueAsString(Map.of("nodes", nodes)));
+        return;
+      }
+      System.out.printf(ROW, "NAME", "ROLES", "PID", "SQL", "DATA");
+      for (NodeStatus node : nodes) {
+        System.out.printf(
+            ROW,
+            node.name(),
+            String.join(",", node.roles()),
+            Objects.toString(node.pid(), "-"),
+            node.sqlPort(),
+            node.dataDir());
+      }
+    }
+  }
+}

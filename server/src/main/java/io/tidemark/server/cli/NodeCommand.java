@@ -1,0 +1,185 @@
+package io.tidemark.server.cli;
+
+import io.tidemark.protocol.Role;
+import io.tidemark.server.local.ClusterDescription;
+import io.tidemark.server.local.ClusterFolder;
+import io.tidemark.server.local.CommandFailure;
+import io.tidemark.server.node.Node;
+import io.tidemark.server.node.NodeConfig;
+import io.tidemark.types.NodeId;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+
+/** Runs one node until the process is told to end. */
+@Command(name = "node", description = "Runs one node in the foreground.", sortOptions = false)
+@SuppressWarnings("NullAway.Init") // picocli fills in the options.
+final class NodeCommand implements Callable<Integer> {
+  @Option(names = "--name", required = true, description = "The node's name in its cluster.")
+  String name;
+
+  @Option(
+      names = "--cluster-id",
+      required = true,
+      paramLabel = "ID",
+      description = "The same on all nodes of a cluster, and on no others.")
+  String clusterId;
+
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "Where the node keeps its data.")
+  Path dataDir;
+
+  @Option(
+      names = "--coordinators",
+      required = true,
+      split = ",",
+      paramLabel = "NAME=HOST:PORT",
+      converter = {NameConverter.class, HostAndPort.Converter.class},
+      description = "All coordinators of the cluster.")
+  Map<NodeId, HostAndPort> coordinators;
+
+  @Option(
+      names = "--roles",
+      split = ",",
+      paramLabel = "ROLE",
+      description =
+          "Any of coordinator, worker and gateway. Default: worker and gateway, and coordinator if"
+              + " --coordinators names this node.")
+  @Nullable Set<Role> roles;
+
+  @Option(
+      names = "--listen",
+      defaultValue = "127.0.0.1:5441",
+      paramLabel = "[HOST:]PORT",
+      converter = HostAndPort.Converter.class,
+      description = "Where other nodes connect. Default: ${DEFAULT-VALUE}.")
+  HostAndPort listen;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      converter = HostAndPort.Converter.class,
+      description = "That address as other nodes see it. Default: --listen.")
+  @Nullable HostAndPort advertise;
+
+  @Option(
+      names = "--sql",
+      defaultValue = "127.0.0.1:5440",
+      paramLabel = "[HOST:]PORT",
+      converter = HostAndPort.Converter.class,
+      description = "Where SQL clients connect to a gateway. Default: ${DEFAULT-VALUE}.")
+  HostAndPort sql;
+
+  @Option(
+      names = "--machine",
+      description = "Copies of a shard go on different machines. Default: the node's name.")
+  @Nullable String machine;
+
+  @Option(
+      names = "--lanes",
+      paramLabel = "N",
+      converter = Positive.class,
+      description = "Threads for the dataflow. Default: one for each processor.")
+  int lanes = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = MemorySize.class,
+      description = "The node's memory budget. Default: half of the machine's.")
+  long memoryBytes = MemorySize.halfOfThisMachine();
+
+  @Option(
+      names = "--create-cluster",
+      description = "Starts a new cluster. Give it to each coordinator, on its first start only.")
+  boolean createCluster;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      converter = Positive.class,
+      description = "The shards of a new cluster. Default: ${DEFAULT-VALUE}.")
+  int shards = ClusterDescription.DEFAULT_SHARDS;
+
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      converter = Positive.class,
+      description = "The workers that a new cluster waits for. Default: as many as coordinators.")
+  @Nullable Integer workers;
+
+  @Override
+  public Integer call() throws Exception {
+    NodeConfig config = config();
+    if (createCluster) {
+      checkCanCreate(config);
+      Node.format(config);
+    }
+    Node node = Node.start(config);
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  private NodeConfig config() {
+    NodeId id = new NodeId(name);
+    SortedMap<NodeId, String> addresses = new TreeMap<>();
+    coordinators.forEach((coordinator, address) -> addresses.put(coordinator, address.toString()));
+    return new NodeConfig(
+        id,
+        clusterId,
+        checkedRoles(addresses.containsKey(id)),
+        dataDir.toAbsolutePath(),
+        listen.toString(),
+        Objects.requireNonNullElse(advertise, listen).toString(),
+        sql.resolve(),
+        addresses,
+        Objects.requireNonNullElse(machine, name),
+        lanes,
+        memoryBytes,
+        shards,
+        Objects.requireNonNullElse(workers, addresses.size()));
+  }
+
+  private Set<Role> checkedRoles(boolean listedAsCoordinator) {
+    if (roles == null) {
+      return ClusterDescription.usualRoles(listedAsCoordinator);
+    }
+    if (roles.contains(Role.COORDINATOR) != listedAsCoordinator) {
+      throw new CommandFailure(
+          "a node has the coordinator role if and only if --coordinators names it");
+    }
+    return EnumSet.copyOf(roles);
+  }
+
+  private static void checkCanCreate(NodeConfig config) {
+    if (!config.roles().contains(Role.COORDINATOR)) {
+      throw new CommandFailure("--create-cluster is for coordinators");
+    }
+    // Refused rather than ignored: left in a start script, the option would turn the loss of a
+    // disk into a second, empty cluster.
+    if (ClusterFolder.holdsFiles(config.dataDir())) {
+      throw new CommandFailure(
+          config.dataDir() + " is not empty. To restart a node, leave out --create-cluster.");
+    }
+  }
+
+  static final class NameConverter implements ITypeConverter<NodeId> {
+    @Override
+    public NodeId convert(String text) {
+      return new NodeId(text);
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package io.tidemark.server.local;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.tidemark.protocol.Role;
+import io.tidemark.server.node.Node;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * A local cluster's folder. The description, logs and process ids lie beside the nodes' data
+ * folders, so that wiping one of those is just the loss of a disk.
+ */
+public final class ClusterFolder {
+  private static final Duration STOP_GRACE = Duration.ofSeconds(15);
+
+  private final Path root;
+  private final Path descriptionFile;
+
+  public ClusterFolder(Path root) {
+    this.root = root.toAbsolutePath().normalize();
+    descriptionFile = this.root.resolve("cluster.json");
+  }
+
+  /** Returns whether a folder exists and holds more than a new file system does. */
+  public static boolean holdsFiles(Path folder) {
+    String[] names = folder.toFile().list((_, name) -> !name.equals("lost+found"));
+    return names != null && names.length > 0;
+  }
+
+  /** Keeps other commands from creating the cluster or starting its nodes at the same time. */
+  public Closeable lock() throws IOException {
+    Files.createDirectories(root);
+    FileChannel file = FileChannel.open(root.resolve("cluster.lock"), CREATE, WRITE);
+    file.lock();
+    return file;
+  }
+
+  public boolean holdsCluster() {
+    return Files.exists(descriptionFile);
+  }
+
+  public ClusterDescription description() {
+    if (!holdsCluster()) {
+      throw new CommandFailure(root + " holds no cluster");
+    }
+    try {
+      return JsonMapper.shared().readValue(descriptionFile, ClusterDescription.class);
+    } catch (JacksonException e) {
+      throw new CommandFailure("cannot read " + descriptionFile + ": " + e.getOriginalMessage());
+    }
+  }
+
+  public void describe(ClusterDescription cluster) throws IOException {
+    Path draft = root.resolve("cluster.json.new");
+    byte[] json = JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsBytes(cluster);
+    Files.write(draft, json, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+    Files.move(draft, descriptionFile, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Prepares the coordinators of a new cluster. */
+  public void create(ClusterDescription cluster) throws IOException, InterruptedException {
+    List<NodeProcess> nodes = nodes(cluster);
+    for (NodeProcess node : nodes) {
+      if (holdsFiles(node.config().dataDir())) {
+        throw new CommandFailure(
+            "%s holds data, but %s is missing. Restore that file, or use another folder."
+                .formatted(node.config().dataDir(), descriptionFile));
+      }
+      node.checkPortsAreFree();
+    }
+    for (NodeProcess node : nodes) {
+      if (node.config().roles().contains(Role.COORDINATOR)) {
+        Node.format(node.config());
+      }
+    }
+    describe(cluster);
+  }
+
+  /** Starts the nodes that are not running, and returns once each of them serves SQL. */
+  public void startMissingNodes(Duration timeout) throws IOException, InterruptedException {
+    List<NodeProcess> missing =
+        nodes(description()).stream().filter(node -> node.running().isEmpty()).toList();
+    for (NodeProcess node : missing) {
+      node.checkPortsAreFree();
+    }
+    Map<NodeProcess, Process> started = new LinkedHashMap<>();
+    for (NodeProcess node : missing) {
+      started.put(node, node.start());
+    }
+    Readiness.await(started, timeout);
+  }
+
+  public void stopNodes() throws InterruptedException {
+    List<NodeProcess> nodes = nodes(description());
+    nodes.forEach(node -> node.running().ifPresent(ProcessHandle::destroy));
+    if (!allStop(nodes)) {
+      nodes.forEach(node -> node.running().ifPresent(ProcessHandle::destroyForcibly));
+      if (!allStop(nodes)) {
+        throw new CommandFailure("some nodes outlive SIGKILL; see cluster status");
+      }
+    }
+  }
+
+  public List<NodeStatus> status() {
+    return nodes(description()).stream().map(NodeProcess::status).toList();
+  }
+
+  private static boolean allStop(List<NodeProcess> nodes) throws InterruptedException {
+    long start = System.nanoTime();
+    while (nodes.stream().anyMatch(node -> node.running().isPresent())) {
+      if (System.nanoTime() - start > STOP_GRACE.toNanos()) {
+        return false;
+      }
+      Thread.sleep(20);
+    }
+    return true;
+  }
+
+  private List<NodeProcess> nodes(ClusterDescription cluster) {
+    return IntStream.range(0, cluster.nodes())
+        .mapToObj(i -> new NodeProcess(cluster.nodeConfig(i, root), cluster.peerPort(i), root))
+        .toList();
+  }
+}

@@ -1,0 +1,130 @@
+package io.tidemark.server.local;
+
+import io.tidemark.server.node.NodeConfig;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** The process of one local node, which may or may not be running. */
+record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
+  private static final Duration PORT_RELEASE = Duration.ofSeconds(3);
+
+  int sqlPort() {
+    return config.sqlAddress().getPort();
+  }
+
+  Path logFile() {
+    return clusterFolder.resolve("logs").resolve(config.name() + ".log");
+  }
+
+  private Path pidFile() {
+    return clusterFolder.resolve("pids").resolve(config.name() + ".pid");
+  }
+
+  Optional<ProcessHandle> running() {
+    long pid;
+    try {
+      pid = Long.parseLong(Files.readString(pidFile()).strip());
+    } catch (IOException | NumberFormatException e) {
+      return Optional.empty();
+    }
+    // The id may have gone to another process since. A dead one that awaits its parent has no
+    // arguments either.
+    return ProcessHandle.of(pid)
+        .filter(process ->
+            List.of(process.info().arguments().orElse(new String[0])).containsAll(identity()));
+  }
+
+  NodeStatus status() {
+    return new NodeStatus(
+        config.name().name(),
+        roleNames(),
+        running().map(ProcessHandle::pid).orElse(null),
+        config.dataDir().toString(),
+        sqlPort(),
+        logFile().toString());
+  }
+
+  /** Otherwise another cluster on the same ports could be taken for this one. */
+  void checkPortsAreFree() throws InterruptedException {
+    // A process that was just killed keeps its sockets until its memory is returned.
+    long start = System.nanoTime();
+    for (int port : List.of(sqlPort(), peerPort)) {
+      while (!isFree(port)) {
+        if (System.nanoTime() - start > PORT_RELEASE.toNanos()) {
+          throw new CommandFailure(
+              "%s needs port %d, which is in use. A new cluster can take another --base-port."
+                  .formatted(config.name(), port));
+        }
+        Thread.sleep(50);
+      }
+    }
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.bind(new InetSocketAddress(InetAddress.ofLiteral(ClusterDescription.HOST), port));
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Starts the node so that it outlives this command and its terminal. */
+  Process start() throws IOException {
+    Files.createDirectories(logFile().getParent());
+    Files.createDirectories(pidFile().getParent());
+    List<String> command = new ArrayList<>();
+    command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
+    command.add(Path.of(System.getProperty("tidemark.home"), "bin", "tidemark").toString());
+    command.add("node");
+    command.addAll(identity());
+    command.addAll(settings());
+    Process process =
+        new ProcessBuilder(command)
+            .directory(clusterFolder.toFile())
+            .redirectInput(new File("/dev/null"))
+            .redirectOutput(Redirect.appendTo(logFile().toFile()))
+            .redirectErrorStream(true)
+            .start();
+    Files.writeString(pidFile(), process.pid() + "\n");
+    return process;
+  }
+
+  private List<String> identity() {
+    return List.of("--name=" + config.name(), "--cluster-id=" + config.clusterId());
+  }
+
+  private List<String> settings() {
+    String coordinators =
+        config.coordinators().entrySet().stream()
+            .map(entry -> entry.getKey() + "=" + entry.getValue())
+            .collect(Collectors.joining(","));
+    return List.of(
+        "--data-dir=" + config.dataDir(),
+        "--roles=" + String.join(",", roleNames()),
+        "--coordinators=" + coordinators,
+        "--listen=" + config.listen(),
+        "--sql=" + sqlPort(),
+        "--machine=" + config.machine(),
+        "--lanes=" + config.lanes(),
+        "--memory=" + config.memoryBytes(),
+        "--shards=" + config.shards(),
+        "--workers=" + config.workers());
+  }
+
+  private List<String> roleNames() {
+    return config.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList();
+  }
+}

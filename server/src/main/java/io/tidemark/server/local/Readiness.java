@@ -1,0 +1,63 @@
+package io.tidemark.server.local;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Waits for nodes that were just started to serve SQL. */
+final class Readiness {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+  private static final int LOG_LINES_SHOWN = 15;
+
+  private Readiness() {}
+
+  static void await(Map<NodeProcess, Process> started, Duration timeout)
+      throws IOException, InterruptedException {
+    long start = System.nanoTime();
+    for (NodeProcess node : started.keySet()) {
+      for (Optional<String> obstacle = probe(node); obstacle.isPresent(); obstacle = probe(node)) {
+        checkNoneExited(started);
+        if (System.nanoTime() - start > timeout.toNanos()) {
+          throw failure(
+              node,
+              "runs, but serves no SQL after %d s: %s"
+                  .formatted(timeout.toSeconds(), obstacle.get()));
+        }
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  private static void checkNoneExited(Map<NodeProcess, Process> started) throws IOException {
+    for (var entry : started.entrySet()) {
+      if (!entry.getValue().isAlive()) {
+        throw failure(entry.getKey(), "exited with status " + entry.getValue().exitValue());
+      }
+    }
+  }
+
+  /** Returns what keeps the node from answering a query, if anything does. */
+  private static Optional<String> probe(NodeProcess node) {
+    try (Connection connection = LocalSql.connect(node.sqlPort(), PROBE_TIMEOUT);
+        var statement = connection.createStatement()) {
+      statement.execute("SELECT current_epoch()");
+      return Optional.empty();
+    } catch (SQLException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static CommandFailure failure(NodeProcess node, String what) throws IOException {
+    List<String> log = Files.readAllLines(node.logFile(), StandardCharsets.ISO_8859_1);
+    List<String> end = log.subList(Math.max(0, log.size() - LOG_LINES_SHOWN), log.size());
+    return new CommandFailure(
+        "%s %s%n%s ends with:%n%s"
+            .formatted(node.config().name(), what, node.logFile(), String.join("\n", end)));
+  }
+}
