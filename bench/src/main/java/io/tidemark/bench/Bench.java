@@ -1,6 +1,7 @@
 package io.tidemark.bench;
 
 import io.tidemark.bench.marrowgate.MarrowgateCommand;
+import io.tidemark.bench.reading.SourcesCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -10,7 +11,7 @@ import picocli.CommandLine.Command;
     description = "Runs a benchmark that checks its answers.",
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = MarrowgateCommand.class)
+    subcommands = {MarrowgateCommand.class, SourcesCommand.class})
 public final class Bench {
   private Bench() {}
 

@@ -121,6 +121,9 @@ public final class EventLoad implements AutoCloseable {
               brokers,
               "compression.type",
               "lz4",
+              // A new partition may refuse a first batch and then take the second before it.
+              "max.in.flight.requests.per.connection",
+              1,
               "linger.ms",
               20,
               "batch.size",

@@ -3,20 +3,17 @@ package io.tidemark.bench.marrowgate;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.tidemark.bench.load.Folders;
 import io.tidemark.bench.watch.Usage;
 import io.tidemark.bench.wire.Gateway;
 import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A broker and a cluster: started and cleared away here, unless the options name others. */
@@ -34,8 +31,11 @@ final class Testbed implements AutoCloseable {
 
   Testbed(TestbedOptions options) throws IOException {
     this.options = options;
-    dir = newFolder(options.dir);
-    kafkaDir = options.kafkaDir == null ? dir.resolve("kafka") : newFolder(options.kafkaDir);
+    dir = Folders.create(options.dir, "marrowgate-");
+    kafkaDir =
+        options.kafkaDir == null
+            ? dir.resolve("kafka")
+            : Folders.create(options.kafkaDir, "marrowgate-");
   }
 
   void start() {
@@ -104,11 +104,12 @@ final class Testbed implements AutoCloseable {
     if (broker != null) {
       broker.kill();
     }
-    delete(kafkaDir, _ -> true);
+    Folders.delete(kafkaDir, _ -> true);
     if (cluster != null) {
       cluster.close();
       for (LocalCluster.Member member : cluster.members()) {
-        delete(member.dataDir(), file -> !options.keep && !member.logFile().startsWith(file));
+        Folders.delete(
+            member.dataDir(), file -> !options.keep && !member.logFile().startsWith(file));
       }
     }
   }
@@ -128,23 +129,5 @@ final class Testbed implements AutoCloseable {
     long allMib =
         options.engineCores > 0 ? options.engineCores * MIB_PER_ENGINE_CORE : machineMib / 4;
     return allMib / options.nodes + "m";
-  }
-
-  private static Path newFolder(Path parent) throws IOException {
-    return Files.createTempDirectory(Files.createDirectories(parent), "marrowgate-")
-        .toAbsolutePath();
-  }
-
-  private static void delete(Path folder, Predicate<Path> unwanted) {
-    if (!Files.exists(folder)) {
-      return;
-    }
-    try (Stream<Path> files = Files.walk(folder)) {
-      for (Path file : files.filter(unwanted).toList().reversed()) {
-        Files.delete(file);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }
