@@ -32,5 +32,18 @@
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-dataflow</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-runtime</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-sql</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -2,6 +2,7 @@ package io.tidemark.query;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Statement;
+import io.tidemark.query.planning.PlannedQuery;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import java.util.List;
@@ -16,9 +17,8 @@ public interface PreparedQuery {
    *
    * @throws SqlException if it cannot be run
    */
-  @SuppressWarnings("DoNotCallSuggester")
   static PreparedQuery prepare(Statement.Query query, Catalog catalog) {
-    throw SqlException.unsupported("SELECT");
+    return new PlannedQuery(query.plan(), catalog, QueryMemory.OF_PROCESS);
   }
 
   /** Returns whether it may read more than a few keys, so that its epoch must be held. */

@@ -1,14 +1,33 @@
 package io.tidemark.query;
 
-import io.tidemark.types.SqlException;
+import io.tidemark.plan.Catalog;
+import io.tidemark.query.worker.ShardReads;
+import io.tidemark.query.write.ShardWrites;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
+import java.util.function.BiConsumer;
 
-/** The workers' entry point. */
-public final class Requests {
+/** The workers' side of queries and writes. */
+public final class Requests implements ShardRequests {
+  private final ShardReads reads = new ShardReads();
+
   private Requests() {}
 
   /** Returns a handler for all of a node's shards and threads. */
-  @SuppressWarnings("DoNotCallSuggester")
   public static ShardRequests create() {
-    throw SqlException.unsupported("reading shards");
+    return new Requests();
+  }
+
+  @Override
+  public byte[] read(byte[] request, ShardReader shard) {
+    return reads.read(request, shard);
+  }
+
+  @Override
+  public byte[] write(
+      byte[] request, Catalog catalog, ShardWriter shard, BiConsumer<RelationId, Batch> changes) {
+    return ShardWrites.write(request, catalog, shard, changes);
   }
 }

@@ -3,9 +3,9 @@ package io.tidemark.query;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
+import io.tidemark.query.wire.WireReader;
+import io.tidemark.query.write.PendingWrites;
 import io.tidemark.types.Batch;
-import io.tidemark.types.SqlException;
-import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -18,27 +18,28 @@ import java.util.concurrent.Executor;
  * future to stop them. They run in the calling thread and go on in {@code executor}.
  */
 public interface Transaction {
-  /** The most bytes that one request may have. A larger one fails with 54000. */
+  /**
+   * The most that one transaction may change: the old and new rows, encoded, and 16 bytes for each.
+   * More fails with 54000.
+   */
   int MAX_REQUEST_BYTES = 64 << 20;
 
-  @SuppressWarnings("DoNotCallSuggester")
   static Transaction begin() {
-    throw SqlException.unsupported("writing");
+    return new PendingWrites();
   }
 
   /**
    * Builds the request for a statement that is a transaction of its own. An UPDATE or DELETE will
    * run on the latest state and cannot conflict. {@link #rowCount} gives the statement's count.
    */
-  @SuppressWarnings("DoNotCallSuggester")
   static CompletableFuture<byte[]> autocommit(
       Statement.Write write, Catalog catalog, QueryContext context, Executor executor) {
-    throw SqlException.unsupported("writing");
+    return PendingWrites.requestFor(write, catalog, context, executor);
   }
 
   /** Returns how many rows a request changed, given its result. */
   static long rowCount(byte[] result) {
-    return ByteBuffer.wrap(result).getLong();
+    return new WireReader(result).readLong();
   }
 
   /**

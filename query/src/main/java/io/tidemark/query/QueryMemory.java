@@ -1,0 +1,51 @@
+package io.tidemark.query;
+
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The heap that queries may fill with the rows that they sort, join and group. Safe from any
+ * thread.
+ */
+public final class QueryMemory {
+  /** A third of the heap in all, and at most 256 MB for one query. */
+  public static final QueryMemory OF_PROCESS =
+      new QueryMemory(
+          Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 6),
+          Runtime.getRuntime().maxMemory() / 3);
+
+  private final long queryLimitBytes;
+  private final long totalLimitBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  public QueryMemory(long queryLimitBytes, long totalLimitBytes) {
+    this.queryLimitBytes = queryLimitBytes;
+    this.totalLimitBytes = totalLimitBytes;
+  }
+
+  /**
+   * Changes one query's share.
+   *
+   * @throws SqlException if it may not grow, and then the share stays as it was
+   */
+  public void resize(long fromBytes, long toBytes) {
+    if (toBytes > queryLimitBytes) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          ("the statement needs more than %d MB to hold the rows that it sorts, joins, groups or"
+                  + " changes; narrow it, add a LIMIT, or use a materialized view")
+              .formatted(queryLimitBytes >> 20));
+    }
+    long growth = toBytes - fromBytes;
+    if (usedBytes.addAndGet(growth) > totalLimitBytes && growth > 0) {
+      usedBytes.addAndGet(-growth);
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES, "other statements are using this node's query memory");
+    }
+  }
+
+  public long usedBytes() {
+    return usedBytes.get();
+  }
+}

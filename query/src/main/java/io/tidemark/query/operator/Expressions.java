@@ -1,0 +1,87 @@
+package io.tidemark.query.operator;
+
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import io.tidemark.types.SqlType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Questions about expressions, and rewrites of them. */
+public final class Expressions {
+  private Expressions() {}
+
+  /** Returns the columns that the expressions read, together with those of another set. */
+  public static BitSet columns(BitSet others, Stream<Expr> expressions) {
+    BitSet columns = (BitSet) others.clone();
+    leaves(expressions, Expr.ColumnRef.class).forEach(column -> columns.set(column.index()));
+    return columns;
+  }
+
+  /** Returns the parameters that the expressions use, each once. */
+  public static List<Expr.Parameter> parameters(Stream<Expr> expressions) {
+    return leaves(expressions, Expr.Parameter.class).distinct().toList();
+  }
+
+  public static boolean isConstant(Expr expr) {
+    return leaves(Stream.of(expr), Expr.ColumnRef.class).findAny().isEmpty();
+  }
+
+  /** Returns the operands of nested calls of {@code and} or of {@code or}, from left to right. */
+  public static Stream<Expr> operands(String connective, Expr expr) {
+    return expr instanceof Expr.Call call && call.function().equals(connective)
+        ? call.arguments().stream().flatMap(argument -> operands(connective, argument))
+        : Stream.of(expr);
+  }
+
+  /** Returns the rows for which all conditions hold. */
+  public static Rel filtered(Rel input, List<Expr> conditions) {
+    return switch (conditions.size()) {
+      case 0 -> input;
+      case 1 -> new Rel.Filter(input, conditions.getFirst());
+      default -> new Rel.Filter(input, new Expr.Call("and", conditions, SqlType.BOOLEAN));
+    };
+  }
+
+  /** Returns references to {@code types.size()} columns from {@code first} on. */
+  public static List<Expr> references(int first, List<SqlType> types) {
+    return IntStream.range(0, types.size())
+        .<Expr>mapToObj(i -> new Expr.ColumnRef(first + i, types.get(i)))
+        .toList();
+  }
+
+  /** Replaces each reference to a column with the expression at its index. */
+  public static Expr substitute(Expr expr, List<Expr> columns) {
+    return mapLeaves(
+        expr, leaf -> leaf instanceof Expr.ColumnRef column ? columns.get(column.index()) : leaf);
+  }
+
+  /** Replaces the nodes that have no operands. */
+  static Expr mapLeaves(Expr expr, UnaryOperator<Expr> change) {
+    UnaryOperator<List<Expr>> each =
+        list -> list.stream().map(item -> mapLeaves(item, change)).toList();
+    return switch (expr) {
+      case Expr.Call call when !call.arguments().isEmpty() ->
+          new Expr.Call(call.function(), each.apply(call.arguments()), call.type());
+      case Expr.ColumnRef _, Expr.Literal _, Expr.Parameter _, Expr.Call _ -> change.apply(expr);
+      case Expr.Cast cast -> new Expr.Cast(mapLeaves(cast.operand(), change), cast.type());
+      case Expr.Case(List<Expr> conditions, List<Expr> results, Expr otherwise, SqlType type) ->
+          new Expr.Case(
+              each.apply(conditions), each.apply(results), mapLeaves(otherwise, change), type);
+    };
+  }
+
+  private static <T extends Expr> Stream<T> leaves(Stream<Expr> expressions, Class<T> kind) {
+    List<Expr> found = new ArrayList<>();
+    UnaryOperator<Expr> collect =
+        leaf -> {
+          found.add(leaf);
+          return leaf;
+        };
+    expressions.forEach(expr -> mapLeaves(expr, collect));
+    return found.stream().filter(kind::isInstance).map(kind::cast);
+  }
+}

@@ -1,0 +1,42 @@
+package io.tidemark.query.operator;
+
+import io.tidemark.plan.Expr;
+import io.tidemark.query.Step;
+import io.tidemark.types.Batch;
+
+/** Passes the rows for which a condition is true. */
+public final class Filter implements RowSource {
+  private final RowSource input;
+  private final RowTest condition;
+  private final RowBuffer output;
+
+  public Filter(Execution execution, RowSource input, Expr condition, Shape shape) {
+    this.input = input;
+    this.condition = new RowTest(execution, condition);
+    this.output = new RowBuffer(shape);
+  }
+
+  @Override
+  public void open() {
+    input.open();
+  }
+
+  @Override
+  public Step next() {
+    while (true) {
+      Step step = input.next();
+      if (!(step instanceof Step.Rows(Batch rows))) {
+        return step;
+      }
+      int count = condition.select(rows);
+      if (count == rows.size()) {
+        return step;
+      }
+      if (count > 0) {
+        output.clear();
+        output.gather(rows, condition.rows(), count);
+        return new Step.Rows(output.batch());
+      }
+    }
+  }
+}

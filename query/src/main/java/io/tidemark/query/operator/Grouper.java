@@ -1,0 +1,142 @@
+package io.tidemark.query.operator;
+
+import io.tidemark.dataflow.aggregate.Aggregation;
+import io.tidemark.plan.AggregateCall;
+import io.tidemark.plan.Rel;
+import io.tidemark.query.Step;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** GROUP BY, whole or as one of two halves that pass partial results in a column of bytes. */
+public final class Grouper implements RowSource {
+  /** The columns that pass between the halves. */
+  public static final List<SqlType> PARTIAL_TYPES = List.of(SqlType.BYTEA);
+
+  private static final long MIN_UNMEASURED_BYTES = 1 << 20;
+  private static final long BYTES_PER_GROUP_COLUMN = 24;
+
+  /** How much larger a set of values is in memory than encoded. */
+  private static final int SET_EXPANSION = 8;
+
+  /** Which part of the work an operator does. */
+  public enum Role {
+    WHOLE,
+    /** Turns rows into a partial result. */
+    PARTIAL,
+    /** Turns partial results into rows. */
+    FINAL
+  }
+
+  private final Execution execution;
+  private final RowSource input;
+  private final Rel.Aggregate plan;
+  private final Role role;
+  private final Execution.Reservation memory;
+  private final RowBuffer output;
+  private Aggregation groups;
+  private boolean hasGroups;
+  private long encodedBytes;
+  private long unmeasuredBytes;
+  private @Nullable Batch result;
+  private int emitted;
+
+  public Grouper(Execution execution, RowSource input, Rel.Aggregate plan, Role role) {
+    this.execution = execution;
+    this.input = input;
+    this.plan = plan;
+    this.role = role;
+    this.memory = execution.newReservation();
+    this.output = new RowBuffer(Shape.whole(role == Role.PARTIAL ? PARTIAL_TYPES : plan.types()));
+    this.groups = new Aggregation(plan);
+  }
+
+  @Override
+  public void open() {
+    if (hasGroups) {
+      groups = new Aggregation(plan);
+    }
+    hasGroups = true;
+    encodedBytes = 0;
+    unmeasuredBytes = 0;
+    result = null;
+    emitted = 0;
+    input.open();
+  }
+
+  @Override
+  public Step next() {
+    while (result == null) {
+      Step step = input.next();
+      switch (step) {
+        case Step.Wait _ -> {
+          return step;
+        }
+        case Step.Rows(Batch rows) -> add(rows);
+        case Step.Done _ -> result = finish();
+      }
+    }
+    int count = Math.min(BATCH_ROWS, result.size() - emitted);
+    if (count == 0) {
+      return Step.DONE;
+    }
+    if (execution.shouldYield()) {
+      return Execution.YIELD;
+    }
+    output.clear();
+    output.addRange(result, emitted, emitted + count);
+    emitted += count;
+    execution.spend(count);
+    return new Step.Rows(output.batch());
+  }
+
+  private void add(Batch rows) {
+    if (role == Role.FINAL) {
+      for (int row = 0; row < rows.size(); row++) {
+        groups.merge(((BytesVector) rows.column(0)).bytes(row));
+      }
+    } else {
+      groups.add(rows);
+    }
+    if (role != Role.PARTIAL) {
+      account(rows);
+    }
+  }
+
+  /**
+   * Texts and DISTINCT sets have no fixed size, so they are measured whenever they may have
+   * doubled.
+   */
+  private void account(Batch rows) {
+    unmeasuredBytes += rows.size();
+    for (Vector column : rows.columns()) {
+      unmeasuredBytes += column instanceof BytesVector strings ? strings.used : column.size;
+    }
+    if (unmeasuredBytes > Math.max(MIN_UNMEASURED_BYTES, encodedBytes)) {
+      byte[] encoded = groups.takePartial();
+      groups.merge(encoded);
+      encodedBytes = encoded.length;
+      unmeasuredBytes = 0;
+    }
+    boolean hasSets = plan.calls().stream().anyMatch(AggregateCall::distinct);
+    memory.set(
+        groups.groupCount() * BYTES_PER_GROUP_COLUMN * (2 + plan.calls().size())
+            + encodedBytes * (hasSets ? SET_EXPANSION : 2));
+  }
+
+  private Batch finish() {
+    Batch rows;
+    if (role == Role.PARTIAL) {
+      BytesVector partial = new BytesVector();
+      partial.add(groups.takePartial());
+      rows = new Batch(new Vector[] {partial}, 1);
+    } else {
+      rows = groups.finish();
+    }
+    hasGroups = false;
+    return rows;
+  }
+}

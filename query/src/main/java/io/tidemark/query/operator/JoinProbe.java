@@ -1,0 +1,144 @@
+package io.tidemark.query.operator;
+
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.plan.Rel;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.codec.KeyCodec;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Matches one batch of left rows after another against a {@link JoinTable}, in bounded steps. */
+final class JoinProbe {
+  private final Execution execution;
+  private final JoinTable table;
+  private final Rel.JoinKind kind;
+  private final boolean emitsPairs;
+  private final KeyCodec codec;
+  private final int[] nullsExclude;
+  private final @Nullable RowTest condition;
+  private final PairBuffer candidates;
+  private final PairBuffer output;
+  private final BytesVector keys = new BytesVector();
+  private final BitSet matchedLeft = new BitSet();
+  private final BitSet matchedRight = new BitSet();
+  private int[] leftRows = new int[0];
+  private int[] rightRows = new int[0];
+  private int row;
+  private int candidate;
+  private int nextUnmatchedRight;
+
+  JoinProbe(Execution execution, HashJoin.Plan plan, JoinTable table) {
+    Rel.Join join = plan.join();
+    this.execution = execution;
+    this.table = table;
+    this.kind = join.kind();
+    this.emitsPairs = kind != Rel.JoinKind.SEMI && kind != Rel.JoinKind.ANTI;
+    List<SqlType> leftTypes = join.left().types();
+    List<SqlType> rightTypes = join.right().types();
+    this.codec = KeyCodec.of(leftTypes, join.leftKeys());
+    this.nullsExclude =
+        join.nullsMatch() ? new int[0] : join.leftKeys().stream().mapToInt(key -> key).toArray();
+    this.condition = join.condition() == null ? null : new RowTest(execution, join.condition());
+    this.candidates = new PairBuffer(leftTypes, rightTypes, plan.conditionColumns());
+    this.output = new PairBuffer(leftTypes, emitsPairs ? rightTypes : List.of(), plan.needed());
+  }
+
+  /** Forgets which right rows have had a match. */
+  void reset() {
+    matchedRight.clear();
+    nextUnmatchedRight = 0;
+  }
+
+  void begin(Batch left) {
+    keys.clear();
+    codec.encode(left, keys);
+    matchedLeft.clear();
+    row = -1;
+    candidate = JoinTable.NONE;
+  }
+
+  boolean hasCandidates(Batch left) {
+    return row < left.size();
+  }
+
+  /** Tries the next pairs, and returns the output for them, which may be empty. */
+  Batch matchSome(Batch left) {
+    Batch right = table.rows();
+    int count = collect(left);
+    execution.spend(count);
+    if (condition != null && count > 0) {
+      count = condition.select(candidates.pair(left, leftRows, right, rightRows, count));
+      int[] selected = condition.rows();
+      for (int i = 0; i < count; i++) {
+        leftRows[i] = leftRows[selected[i]];
+        rightRows[i] = rightRows[selected[i]];
+      }
+    }
+    for (int i = 0; kind != Rel.JoinKind.INNER && i < count; i++) {
+      matchedLeft.set(leftRows[i]);
+      if (kind == Rel.JoinKind.FULL) {
+        matchedRight.set(rightRows[i]);
+      }
+    }
+    return output.pair(left, leftRows, right, rightRows, emitsPairs ? count : 0);
+  }
+
+  /** Returns the left rows that go out alone, once all their pairs have been tried. */
+  Batch finishLeft(Batch left) {
+    leftRows = Scratch.atLeast(leftRows, left.size());
+    int count = 0;
+    for (int i = 0; i < left.size(); i++) {
+      if (matchedLeft.get(i) == (kind == Rel.JoinKind.SEMI)) {
+        leftRows[count++] = i;
+      }
+    }
+    return output.pair(left, leftRows, null, rightRows, count);
+  }
+
+  /** Returns the next right rows that nothing has matched, or at the end no rows. */
+  Batch nextUnmatchedRight() {
+    Batch right = table.rows();
+    rightRows = Scratch.atLeast(rightRows, RowSource.BATCH_ROWS);
+    int count = 0;
+    for (;
+        nextUnmatchedRight < right.size() && count < RowSource.BATCH_ROWS;
+        nextUnmatchedRight++) {
+      if (!matchedRight.get(nextUnmatchedRight)) {
+        rightRows[count++] = nextUnmatchedRight;
+      }
+    }
+    execution.spend(count);
+    return output.pair(null, leftRows, right, rightRows, count);
+  }
+
+  private int collect(Batch left) {
+    int count = 0;
+    while (count < RowSource.BATCH_ROWS) {
+      if (candidate == JoinTable.NONE || (!emitsPairs && matchedLeft.get(row))) {
+        if (++row == left.size()) {
+          break;
+        }
+        candidate = hasNullKey(left) ? JoinTable.NONE : table.first(keys, row);
+        continue;
+      }
+      leftRows = Scratch.atLeast(leftRows, count + 1);
+      rightRows = Scratch.atLeast(rightRows, count + 1);
+      leftRows[count] = row;
+      rightRows[count++] = candidate;
+      candidate = emitsPairs || condition != null ? table.after(candidate) : JoinTable.NONE;
+    }
+    return count;
+  }
+
+  private boolean hasNullKey(Batch left) {
+    for (int column : nullsExclude) {
+      if (left.column(column).isNull(row)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,121 @@
+package io.tidemark.query.operator;
+
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.ObjectVector;
+import io.tidemark.types.Vector;
+import java.util.Arrays;
+
+/** Rows with their weights, copied from batches of one shape. */
+public final class RowBuffer {
+  private static final int FIXED_VALUE_BYTES = 10;
+  private static final int OBJECT_VALUE_BYTES = 128;
+
+  private final Vector[] columns;
+  private final int[] needed;
+  private long[] weights = new long[0];
+  private boolean weighted;
+  private int size;
+
+  public RowBuffer(Shape shape) {
+    columns = Batch.vectorsOf(shape.types());
+    needed = shape.needed().stream().toArray();
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public Vector[] columns() {
+    return columns;
+  }
+
+  /** Returns the rows, valid until they change. */
+  public Batch batch() {
+    return new Batch(columns, size, weighted ? weights : null);
+  }
+
+  public void clear() {
+    for (int column : needed) {
+      columns[column].clear();
+    }
+    weighted = false;
+    size = 0;
+  }
+
+  public void addAll(Batch source) {
+    addRange(source, 0, source.size());
+  }
+
+  public void addRange(Batch source, int from, int to) {
+    for (int column : needed) {
+      Vector target = columns[column];
+      Vector values = source.column(column);
+      target.reserve(size + to - from);
+      for (int row = from; row < to; row++) {
+        target.addFrom(values, row);
+      }
+    }
+    for (int row = from; (weighted || source.weights() != null) && row < to; row++) {
+      setWeight(size + row - from, source.weight(row));
+    }
+    size += to - from;
+  }
+
+  /** Appends the rows {@code rows[0..count)}. */
+  public void gather(Batch source, int[] rows, int count) {
+    for (int column : needed) {
+      columns[column].gather(source.column(column), rows, count);
+    }
+    for (int i = 0; (weighted || source.weights() != null) && i < count; i++) {
+      setWeight(size + i, source.weight(rows[i]));
+    }
+    size += count;
+  }
+
+  /** Appends one row with another weight. */
+  public void add(Batch source, int row, long weight) {
+    for (int column : needed) {
+      columns[column].addFrom(source.column(column), row);
+    }
+    if (weighted || weight != 1) {
+      setWeight(size, weight);
+    }
+    size++;
+  }
+
+  /** Makes the contents this many rows of NULLs. */
+  void fillWithNulls(int count) {
+    clear();
+    for (int column : needed) {
+      for (int i = 0; i < count; i++) {
+        columns[column].addNull();
+      }
+    }
+    size = count;
+  }
+
+  /** Returns about how much memory the rows take. */
+  public long sizeBytes() {
+    long bytes = (long) size * Long.BYTES;
+    for (int column : needed) {
+      bytes += (long) size * FIXED_VALUE_BYTES;
+      if (columns[column] instanceof BytesVector strings) {
+        bytes += strings.used;
+      } else if (columns[column] instanceof ObjectVector) {
+        bytes += (long) size * OBJECT_VALUE_BYTES;
+      }
+    }
+    return bytes;
+  }
+
+  private void setWeight(int row, long weight) {
+    weights = Scratch.atLeast(weights, row + 1);
+    if (!weighted) {
+      Arrays.fill(weights, 0, row, 1);
+      weighted = true;
+    }
+    weights[row] = weight;
+  }
+}

@@ -1,0 +1,23 @@
+package io.tidemark.query.operator;
+
+import io.tidemark.query.Step;
+
+/**
+ * One operator of one execution. Its batches may have positive weights, and have empty vectors for
+ * the columns that nothing above it reads.
+ */
+public interface RowSource {
+  /** How many rows an operator aims to put in a batch. */
+  int BATCH_ROWS = 1024;
+
+  /** Starts afresh, whatever state an earlier run has left. */
+  void open();
+
+  /** Works as {@link Cursor#next} does. After the end, it keeps returning the end. */
+  Step next();
+
+  /** Makes an operator with its inputs. It is immutable, so executions share it. */
+  interface Factory {
+    RowSource create(Execution execution);
+  }
+}

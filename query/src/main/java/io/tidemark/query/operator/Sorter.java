@@ -1,0 +1,138 @@
+package io.tidemark.query.operator;
+
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.query.Step;
+import io.tidemark.types.Batch;
+import io.tidemark.types.codec.Field;
+import io.tidemark.types.codec.RowOrder;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Sorts its input. If only the leading rows matter, it holds about twice that many and drops the
+ * rest as they come.
+ */
+public final class Sorter implements RowSource {
+  private enum State {
+    READING,
+    TRIMMING,
+    SORTING,
+    EMITTING
+  }
+
+  private final Execution execution;
+  private final RowSource input;
+  private final RowOrder order;
+  private final Supplier<RowWindow> window;
+  private final MergeSort sort;
+  private final Execution.Reservation memory;
+  private RowBuffer held;
+  private RowBuffer spare;
+  private int[] chosen = new int[0];
+  private State state = State.READING;
+  private int keep;
+
+  /** Whether the first {@link #keep} held rows are sorted, so that the last of them is a bar. */
+  private boolean trimmed;
+
+  private int emitted;
+
+  /**
+   * Makes a sorter that yields the rows up to the window's end, counting each weighted row once.
+   */
+  public Sorter(
+      Execution execution,
+      RowSource input,
+      List<Field> order,
+      Supplier<RowWindow> window,
+      Shape shape) {
+    this.execution = execution;
+    this.input = input;
+    this.order = new RowOrder(order);
+    this.window = window;
+    this.sort = new MergeSort(execution, this.order);
+    this.memory = execution.newReservation();
+    this.held = new RowBuffer(shape);
+    this.spare = new RowBuffer(shape);
+  }
+
+  @Override
+  public void open() {
+    keep = Math.clamp(window.get().end(), 1, Integer.MAX_VALUE);
+    state = State.READING;
+    trimmed = false;
+    emitted = 0;
+    held.clear();
+    input.open();
+  }
+
+  @Override
+  public Step next() {
+    while (state != State.EMITTING) {
+      if (state == State.READING) {
+        Step step = input.next();
+        switch (step) {
+          case Step.Wait _ -> {
+            return step;
+          }
+          case Step.Rows(Batch rows) -> take(rows);
+          case Step.Done _ -> beginSort(State.SORTING);
+        }
+      } else if (!sort.advance()) {
+        return Execution.YIELD;
+      } else if (state == State.TRIMMING) {
+        trim();
+      } else {
+        state = State.EMITTING;
+      }
+    }
+    return emit();
+  }
+
+  private void take(Batch rows) {
+    chosen = Scratch.atLeast(chosen, rows.size());
+    int count = 0;
+    for (int row = 0; row < rows.size(); row++) {
+      if (!trimmed || order.compare(rows.columns(), row, held.columns(), keep - 1) < 0) {
+        chosen[count++] = row;
+      }
+    }
+    held.gather(rows, chosen, count);
+    memory.set(held.sizeBytes());
+    if (held.size() > 2L * keep + BATCH_ROWS / 2) {
+      beginSort(State.TRIMMING);
+    }
+  }
+
+  private void beginSort(State next) {
+    sort.begin(held.columns(), held.size());
+    state = next;
+  }
+
+  private void trim() {
+    RowBuffer all = held;
+    held = spare;
+    spare = all;
+    held.clear();
+    held.gather(all.batch(), sort.sorted(), keep);
+    trimmed = true;
+    state = State.READING;
+  }
+
+  private Step emit() {
+    int count = Math.min(BATCH_ROWS, Math.min(keep, held.size()) - emitted);
+    if (count == 0) {
+      return Step.DONE;
+    }
+    if (execution.shouldYield()) {
+      return Execution.YIELD;
+    }
+    chosen = Scratch.atLeast(chosen, count);
+    System.arraycopy(sort.sorted(), emitted, chosen, 0, count);
+    spare.clear();
+    spare.gather(held.batch(), chosen, count);
+    emitted += count;
+    execution.spend(count);
+    return new Step.Rows(spare.batch());
+  }
+}

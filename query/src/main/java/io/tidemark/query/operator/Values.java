@@ -1,0 +1,65 @@
+package io.tidemark.query.operator;
+
+import io.tidemark.plan.Expr;
+import io.tidemark.query.Step;
+import io.tidemark.types.Batch;
+import io.tidemark.types.Vector;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Evaluates rows of expressions that read no columns. */
+public final class Values implements RowSource {
+  private final Execution execution;
+  private final List<List<Expr>> rows;
+  private final int[] needed;
+  private final Vector[] output;
+
+  /** The first batch's formulas, so that a prepared statement compiles them once. */
+  private final Map<Integer, Formula> formulas = new HashMap<>();
+
+  private int position;
+
+  public Values(Execution execution, List<List<Expr>> rows, Shape shape) {
+    this.execution = execution;
+    this.rows = rows;
+    this.needed = shape.needed().stream().toArray();
+    this.output = Batch.vectorsOf(shape.types());
+  }
+
+  @Override
+  public void open() {
+    position = 0;
+  }
+
+  @Override
+  public Step next() {
+    int count = Math.min(BATCH_ROWS, rows.size() - position);
+    if (count == 0) {
+      return Step.DONE;
+    }
+    if (execution.shouldYield()) {
+      return Execution.YIELD;
+    }
+    for (int column : needed) {
+      output[column].clear();
+    }
+    for (int end = position + count; position < end; position++) {
+      Formula formula =
+          position < BATCH_ROWS
+              ? formulas.computeIfAbsent(position, this::compile)
+              : compile(position);
+      Vector[] values = formula.evaluateOnce();
+      for (int i = 0; i < needed.length; i++) {
+        output[needed[i]].addFrom(values[i], 0);
+      }
+    }
+    execution.spend(4L * count * (needed.length + 1));
+    return new Step.Rows(new Batch(output, count));
+  }
+
+  private Formula compile(int row) {
+    return new Formula(execution, Arrays.stream(needed).mapToObj(rows.get(row)::get).toList());
+  }
+}

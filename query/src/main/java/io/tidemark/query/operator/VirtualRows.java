@@ -1,0 +1,38 @@
+package io.tidemark.query.operator;
+
+import io.tidemark.plan.Relation;
+import io.tidemark.query.Step;
+import io.tidemark.types.Batch;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a system table, which the gateway supplies. */
+public final class VirtualRows implements RowSource {
+  private final Execution execution;
+  private final Relation.Virtual table;
+  private @Nullable CompletableFuture<Batch> rows;
+
+  public VirtualRows(Execution execution, Relation.Virtual table) {
+    this.execution = execution;
+    this.table = table;
+  }
+
+  @Override
+  public void open() {
+    rows = execution.context().virtualRows().apply(table);
+  }
+
+  @Override
+  public Step next() {
+    if (rows == null) {
+      return Step.DONE;
+    }
+    if (!rows.isDone()) {
+      return new Step.Wait(rows);
+    }
+    Batch batch = Futures.resultOf(rows);
+    rows = null;
+    execution.spend(batch.size());
+    return batch.size() == 0 ? Step.DONE : new Step.Rows(batch);
+  }
+}

@@ -1,0 +1,59 @@
+package io.tidemark.query.planning;
+
+import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import io.tidemark.query.operator.Expressions;
+import java.util.List;
+import java.util.Optional;
+
+/** Filters and projections of one stored relation: what can run on any part of its rows alone. */
+record Chain(Rel top, Rel.Scan scan, StoredLayout layout) {
+  /** Returns the plan as a chain, if it is one. */
+  static Optional<Chain> of(Rel top, Layouts layouts) {
+    Rel bottom = top;
+    while (bottom instanceof Rel.Filter || bottom instanceof Rel.Project) {
+      bottom = ((Rel.Unary) bottom).input();
+    }
+    return bottom instanceof Rel.Scan scan
+        ? layouts.of(scan.relation()).map(layout -> new Chain(top, scan, layout))
+        : Optional.empty();
+  }
+
+  /** Returns the terms of the conjunction that filters the stored rows directly. */
+  List<Expr> storedConditions() {
+    for (Rel rel = top; rel instanceof Rel.Unary unary; rel = unary.input()) {
+      if (unary instanceof Rel.Filter(Rel.Scan _, Expr condition)) {
+        return Expressions.operands("and", condition).toList();
+      }
+    }
+    return List.of();
+  }
+
+  /** Returns the chain with other conditions in place of {@link #storedConditions}. */
+  Rel withStoredConditions(List<Expr> conditions) {
+    return replaceBottom(top, Expressions.filtered(scan, conditions));
+  }
+
+  /** Returns an output column as an expression of the stored columns. */
+  Expr origin(int column) {
+    Expr expr = new Expr.ColumnRef(column, top.types().get(column));
+    for (Rel rel = top; rel instanceof Rel.Unary unary; rel = unary.input()) {
+      if (unary instanceof Rel.Project project) {
+        expr = Expressions.substitute(expr, project.expressions());
+      }
+    }
+    return expr;
+  }
+
+  private static Rel replaceBottom(Rel rel, Rel bottom) {
+    return switch (rel) {
+      case Rel.Filter(Rel.Scan _, Expr _) -> bottom;
+      case Rel.Filter(Rel input, Expr condition) ->
+          new Rel.Filter(replaceBottom(input, bottom), condition);
+      case Rel.Project(Rel input, List<Expr> expressions) ->
+          new Rel.Project(replaceBottom(input, bottom), expressions);
+      default -> bottom;
+    };
+  }
+}

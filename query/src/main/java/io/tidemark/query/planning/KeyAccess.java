@@ -1,0 +1,135 @@
+package io.tidemark.query.planning;
+
+import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import io.tidemark.query.operator.Expressions;
+import io.tidemark.query.operator.RowSource;
+import io.tidemark.query.read.KeyPart;
+import io.tidemark.query.read.KeyValues;
+import io.tidemark.query.read.Lookup;
+import io.tidemark.types.SqlType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * A way to read a chain by key.
+ *
+ * @param parts the values of the leading key columns
+ * @param keyConditions the conditions that the look-up stands for
+ * @param rest the chain without those conditions
+ */
+record KeyAccess(StoredLayout layout, List<KeyPart> parts, List<Expr> keyConditions, Rel rest) {
+  private record Match(int column, KeyPart part) {}
+
+  /** Finds the keys that the chain's own conditions give. */
+  static Optional<KeyAccess> find(Chain chain) {
+    return find(chain, List.of(), List.of());
+  }
+
+  /**
+   * Finds the keys that the chain's conditions give together with a join.
+   *
+   * @param joined the chain's output columns that must equal the outer rows' {@code outer} columns
+   */
+  static Optional<KeyAccess> find(Chain chain, List<Integer> joined, List<Integer> outer) {
+    StoredLayout layout = chain.layout();
+    List<Expr> remaining = new ArrayList<>(chain.storedConditions());
+    List<Expr> used = new ArrayList<>();
+    List<KeyPart> parts = new ArrayList<>();
+    for (int column : layout.keyColumns()) {
+      Optional<KeyPart> part =
+          takeCondition(column, remaining, used).or(() -> fromJoin(column, chain, joined, outer));
+      if (part.isEmpty()) {
+        break;
+      }
+      parts.add(part.get());
+    }
+    boolean whole = layout.hasWholeKey() && parts.size() == layout.keyColumns().size();
+    boolean prefix = layout.table().ordered() && !parts.isEmpty();
+    return (whole || prefix) && parts.size() >= layout.shardKeyLength()
+        ? Optional.of(new KeyAccess(layout, parts, used, chain.withStoredConditions(remaining)))
+        : Optional.empty();
+  }
+
+  RowSource.Factory plan(BitSet needed) {
+    return Steps.chain(
+        rest, needed, shape -> execution -> new Lookup(execution, layout, parts, shape));
+  }
+
+  private static Optional<KeyPart> takeCondition(
+      int column, List<Expr> remaining, List<Expr> used) {
+    for (int i = 0; i < remaining.size(); i++) {
+      Optional<Match> match = match(remaining.get(i)).filter(found -> found.column() == column);
+      if (match.isPresent()) {
+        used.add(remaining.remove(i));
+        return match.map(Match::part);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<KeyPart> fromJoin(
+      int column, Chain chain, List<Integer> joined, List<Integer> outer) {
+    return IntStream.range(0, joined.size())
+        .filter(i -> storedColumn(chain.origin(joined.get(i))).equals(Optional.of(column)))
+        .<KeyPart>mapToObj(i -> new KeyPart.Outer(outer.get(i)))
+        .findFirst();
+  }
+
+  private static Optional<Match> match(Expr condition) {
+    if (!(condition instanceof Expr.Call(String function, List<Expr> arguments, SqlType _))) {
+      return Optional.empty();
+    }
+    return switch (function) {
+      case "=" ->
+          equalsOneOf(arguments.get(0), arguments.subList(1, 2))
+              .or(() -> equalsOneOf(arguments.get(1), arguments.subList(0, 1)));
+      case "in" -> equalsOneOf(arguments.getFirst(), arguments.subList(1, arguments.size()));
+      case "= any" ->
+          storedColumn(arguments.get(0))
+              .filter(_ -> Expressions.isConstant(arguments.get(1)))
+              .map(column -> new Match(column, new KeyPart.Elements(arguments.get(1))));
+      case "or" -> matchAlternatives(condition);
+      default -> Optional.empty();
+    };
+  }
+
+  private static Optional<Match> equalsOneOf(Expr operand, List<Expr> values) {
+    return storedColumn(operand)
+        .filter(_ -> values.stream().allMatch(Expressions::isConstant))
+        .map(column -> new Match(column, new KeyPart.Constants(values)));
+  }
+
+  private static Optional<Match> matchAlternatives(Expr disjunction) {
+    Set<Integer> columns = new HashSet<>();
+    List<Expr> values = new ArrayList<>();
+    for (Expr alternative : Expressions.operands("or", disjunction).toList()) {
+      if (!(match(alternative).orElse(null)
+          instanceof Match(int column, KeyPart.Constants(List<Expr> constants)))) {
+        return Optional.empty();
+      }
+      columns.add(column);
+      values.addAll(constants);
+    }
+    return columns.size() == 1
+        ? Optional.of(new Match(columns.iterator().next(), new KeyPart.Constants(values)))
+        : Optional.empty();
+  }
+
+  /** Returns the column of which the expression is a copy, or a cast that a look-up can undo. */
+  private static Optional<Integer> storedColumn(Expr expr) {
+    return switch (expr) {
+      case Expr.ColumnRef column -> Optional.of(column.index());
+      case Expr.Cast(Expr.ColumnRef column, SqlType type)
+          when KeyValues.canLookUp(column.type(), type) ->
+          Optional.of(column.index());
+      default -> Optional.empty();
+    };
+  }
+}

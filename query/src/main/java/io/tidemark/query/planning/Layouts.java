@@ -1,0 +1,28 @@
+package io.tidemark.query.planning;
+
+import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.types.RelationId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** The stored layouts of one catalog, each worked out once. It belongs to one thread. */
+final class Layouts {
+  private final Catalog catalog;
+  private final Map<RelationId, StoredLayout> known = new HashMap<>();
+
+  Layouts(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** Returns a relation's layout, unless its rows are not stored. */
+  Optional<StoredLayout> of(RelationId relation) {
+    return switch (catalog.get(relation)) {
+      case Relation.Virtual _, Relation.Source _ -> Optional.empty();
+      case Relation.Table _, Relation.View _ ->
+          Optional.of(known.computeIfAbsent(relation, id -> StoredLayout.of(catalog, id)));
+    };
+  }
+}

@@ -1,0 +1,47 @@
+package io.tidemark.query.planning;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.types.RelationId;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** Finds the relations that a plan reads. */
+public final class Lineage {
+  private Lineage() {}
+
+  /** Returns the relations that a plan names. */
+  static SortedSet<RelationId> named(Rel plan) {
+    SortedSet<RelationId> found = new TreeSet<>();
+    if (plan instanceof Rel.Scan scan) {
+      found.add(scan.relation());
+    }
+    plan.inputs().forEach(input -> found.addAll(named(input)));
+    return found;
+  }
+
+  /** Returns the relations that a plan names and all that those are made from. */
+  public static SortedSet<RelationId> all(Rel plan, Catalog catalog) {
+    SortedSet<RelationId> found = named(plan);
+    Deque<RelationId> unvisited = new ArrayDeque<>(found);
+    while (!unvisited.isEmpty()) {
+      if (catalog.get(unvisited.removeFirst()) instanceof Relation.View view) {
+        view.reads().stream().filter(found::add).forEach(unvisited::add);
+      }
+    }
+    return found;
+  }
+
+  /** Returns the least catalog that describes what a plan reads. */
+  static Catalog catalogFor(Rel plan, Catalog catalog) {
+    Set<RelationId> read = all(plan, catalog);
+    return new Catalog(
+        catalog.version(),
+        catalog.nextId(),
+        catalog.userRelations().stream().filter(relation -> read.contains(relation.id())).toList());
+  }
+}

@@ -1,0 +1,107 @@
+package io.tidemark.query.planning;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.ViewError;
+import io.tidemark.query.Cursor;
+import io.tidemark.query.PreparedQuery;
+import io.tidemark.query.QueryContext;
+import io.tidemark.query.QueryMemory;
+import io.tidemark.query.Step;
+import io.tidemark.query.operator.Execution;
+import io.tidemark.query.operator.RowSource;
+import io.tidemark.query.operator.Shape;
+import io.tidemark.query.operator.Spares;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A query's operators, and the trees of them that wait to be used again. */
+public final class PlannedQuery implements PreparedQuery {
+  private final List<RelationId> reads;
+  private final Map<RelationId, String> lineage = new HashMap<>();
+  private final boolean scans;
+  private final Spares<Tree> trees;
+
+  private record Tree(Execution execution, RowSource root) {}
+
+  public PlannedQuery(Rel plan, Catalog catalog, QueryMemory memory) {
+    Planner planner = new Planner(catalog);
+    Shape shape = Shape.whole(plan.types());
+    RowSource.Factory root = Steps.unweighted(planner.plan(plan, shape.needed()), shape);
+    scans = planner.scans();
+    reads = List.copyOf(Lineage.named(plan));
+    Lineage.all(plan, catalog).forEach(id -> lineage.put(id, catalog.get(id).name()));
+    trees =
+        new Spares<>(() -> {
+          Execution execution = new Execution(memory);
+          return new Tree(execution, root.create(execution));
+        });
+    // Making a tree compiles the expressions, which may refuse the query.
+    trees.giveBack(trees.take());
+  }
+
+  @Override
+  public boolean scans() {
+    return scans;
+  }
+
+  @Override
+  public List<RelationId> reads() {
+    return reads;
+  }
+
+  @Override
+  public Cursor open(QueryContext context) {
+    if (!context.errors().isEmpty()) {
+      context.errors().forEach(this::failIfRead);
+    }
+    Tree tree = trees.take();
+    tree.execution().begin(context);
+    tree.root().open();
+    return new TreeCursor(tree);
+  }
+
+  private void failIfRead(ViewError error) {
+    String view = lineage.get(error.view());
+    if (view != null) {
+      throw new SqlException(
+          error.state(),
+          "%s in materialized view \"%s\", for row %s"
+              .formatted(error.message(), view, error.example()));
+    }
+  }
+
+  private final class TreeCursor implements Cursor {
+    private @Nullable Tree tree;
+    private boolean intact = true;
+
+    TreeCursor(Tree tree) {
+      this.tree = tree;
+    }
+
+    @Override
+    public Step next() {
+      if (tree == null) {
+        throw new SqlException(SqlState.QUERY_CANCELED, "the query was cancelled");
+      }
+      tree.execution().beginTurn();
+      intact = false;
+      Step step = tree.root().next();
+      intact = true;
+      return step;
+    }
+
+    @Override
+    public void close() {
+      if (tree != null && tree.execution().end() && intact) {
+        trees.giveBack(tree);
+      }
+      tree = null;
+    }
+  }
+}

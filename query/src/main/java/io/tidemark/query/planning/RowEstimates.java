@@ -1,0 +1,72 @@
+package io.tidemark.query.planning;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.types.RelationId;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Guesses row counts from the form of a plan alone. They only decide which side of a join leads.
+ */
+final class RowEstimates {
+  private static final double SOURCE_ROWS = 1e9;
+  private static final double TABLE_ROWS = 1e4;
+  private static final double SYSTEM_ROWS = 100;
+  private static final double LOOKUP_ROWS = 10;
+  private static final double LIMIT_ROWS = 100;
+  private static final double KEPT_SHARE = 0.1;
+
+  private final Catalog catalog;
+  private final Layouts layouts;
+  private final Map<RelationId, Double> relations = new HashMap<>();
+
+  RowEstimates(Catalog catalog, Layouts layouts) {
+    this.catalog = catalog;
+    this.layouts = layouts;
+  }
+
+  double of(Rel rel) {
+    if (Chain.of(rel, layouts).flatMap(KeyAccess::find).isPresent()) {
+      return LOOKUP_ROWS;
+    }
+    return switch (rel) {
+      case Rel.Scan scan -> of(scan.relation());
+      case Rel.Values values -> values.rows().size();
+      case Rel.Filter filter -> of(filter.input()) * KEPT_SHARE;
+      case Rel.Project project -> of(project.input());
+      case Rel.Union union -> union.inputs().stream().mapToDouble(this::of).sum();
+      case Rel.Aggregate group -> group.keys().isEmpty() ? 1 : of(group.input()) * KEPT_SHARE;
+      case Rel.Sort sort -> sort.limit() == null ? of(sort.input()) : LIMIT_ROWS;
+      case Rel.TopN top ->
+          Math.min(of(top.input()), top.partition().isEmpty() ? (double) top.limit() : SOURCE_ROWS);
+      case Rel.Join join ->
+          of(join.kind(), !join.leftKeys().isEmpty(), of(join.left()), of(join.right()));
+    };
+  }
+
+  private static double of(Rel.JoinKind kind, boolean hasKeys, double left, double right) {
+    return switch (kind) {
+      case INNER -> hasKeys ? Math.min(left, right) : left * right;
+      case SEMI -> hasKeys ? Math.min(left, right) : left;
+      case LEFT, ANTI -> left;
+      case FULL -> left + right;
+    };
+  }
+
+  private double of(RelationId id) {
+    Double rows = relations.get(id);
+    if (rows == null) {
+      rows =
+          switch (catalog.get(id)) {
+            case Relation.Source _ -> SOURCE_ROWS;
+            case Relation.Table _ -> TABLE_ROWS;
+            case Relation.Virtual _ -> SYSTEM_ROWS;
+            case Relation.View view -> of(view.plan());
+          };
+      relations.put(id, rows);
+    }
+    return rows;
+  }
+}

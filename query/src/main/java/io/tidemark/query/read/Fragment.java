@@ -1,0 +1,30 @@
+package io.tidemark.query.read;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import io.tidemark.query.operator.Grouper;
+import io.tidemark.query.operator.Shape;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The part of a query that runs next to the data, on one page of a shard at a time: filters and
+ * projections of a scan, perhaps under an aggregate, a sort or a top-N whose result is partial.
+ *
+ * @param catalog just the scanned relation and those that it is made from
+ * @param columns the plan's columns that are sent back; an aggregate sends its partial result
+ * @param parameters those that the plan uses
+ */
+public record Fragment(
+    Catalog catalog, Rel plan, List<Integer> columns, List<Expr.Parameter> parameters) {
+  /** Returns the shape of the rows that are sent back. */
+  public Shape shape() {
+    if (plan instanceof Rel.Aggregate) {
+      return Shape.whole(Grouper.PARTIAL_TYPES);
+    }
+    BitSet needed = new BitSet();
+    columns.forEach(needed::set);
+    return new Shape(plan.types(), needed);
+  }
+}

@@ -1,0 +1,16 @@
+package io.tidemark.query.read;
+
+import io.tidemark.plan.Expr;
+import java.util.List;
+
+/** Where the wanted values of one key column come from. */
+public sealed interface KeyPart {
+  /** Expressions that read no columns. */
+  record Constants(List<Expr> values) implements KeyPart {}
+
+  /** The elements of an array that reads no columns. */
+  record Elements(Expr array) implements KeyPart {}
+
+  /** A column of the rows that a join is looking up. */
+  record Outer(int column) implements KeyPart {}
+}

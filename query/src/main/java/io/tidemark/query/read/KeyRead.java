@@ -1,0 +1,81 @@
+package io.tidemark.query.read;
+
+import io.tidemark.query.wire.RequestKind;
+import io.tidemark.query.wire.WireReader;
+import io.tidemark.query.wire.WireWriter;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read of some keys or key prefixes of one shard. It needs no plan: rows travel as they are
+ * stored, and the gateway decodes them.
+ *
+ * @param whole whether the keys are whole rather than prefixes
+ * @param after the last key already read under the first prefix
+ */
+public record KeyRead(TableId table, boolean whole, BytesVector keys, byte @Nullable [] after) {
+  private static final int MAX_ROWS = 512;
+
+  /** Answers a request whose kind has been read. {@link #readAnswer} takes the answer apart. */
+  public static byte[] serve(RequestKind kind, WireReader request, ShardReader shard) {
+    BytesVector keys = new BytesVector();
+    BytesVector values = new BytesVector();
+    byte[] rest = decode(kind, request).run(shard, keys, values);
+    return new WireWriter().writeBytes(rest).writeVector(keys, 0).writeVector(values, 0).toBytes();
+  }
+
+  /** Appends an answer's rows, and returns the request for the rest, if there is more. */
+  static byte @Nullable [] readAnswer(byte[] answer, BytesVector keys, BytesVector values) {
+    WireReader in = new WireReader(answer);
+    byte[] rest = in.readOptionalBytes();
+    in.readVector(keys);
+    in.readVector(values);
+    return rest;
+  }
+
+  static KeyRead decode(RequestKind kind, WireReader in) {
+    TableId table = new TableId(new RelationId(in.readInt()), in.readInt(), in.readBoolean());
+    BytesVector keys = new BytesVector();
+    in.readVector(keys);
+    return new KeyRead(table, kind == RequestKind.GET_KEYS, keys, in.readOptionalBytes());
+  }
+
+  byte[] encode() {
+    return encode(0, after);
+  }
+
+  /** Appends a bounded number of rows, and returns the request for the rest, if there is more. */
+  byte @Nullable [] run(ShardReader shard, BytesVector foundKeys, BytesVector foundValues) {
+    if (whole) {
+      shard.get(table, keys, foundValues);
+      for (int i = 0; i < keys.size; i++) {
+        foundKeys.addFrom(keys, i);
+      }
+      return null;
+    }
+    int room = MAX_ROWS;
+    for (int i = 0; i < keys.size; i++) {
+      KeyRange range = KeyRange.prefixed(keys.bytes(i));
+      room -= shard.scan(table, range, i == 0 ? after : null, room, foundKeys, foundValues);
+      if (room == 0) {
+        return encode(i, foundKeys.bytes(foundKeys.size - 1));
+      }
+    }
+    return null;
+  }
+
+  private byte[] encode(int firstKey, byte @Nullable [] lastRead) {
+    return (whole ? RequestKind.GET_KEYS : RequestKind.SCAN_PREFIXES)
+        .begin()
+        .writeLong(table.relation().value())
+        .writeLong(table.part())
+        .writeBoolean(table.ordered())
+        .writeVector(keys, firstKey)
+        .writeBytes(lastRead)
+        .toBytes();
+  }
+}

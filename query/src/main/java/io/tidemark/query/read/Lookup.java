@@ -1,0 +1,135 @@
+package io.tidemark.query.read;
+
+import io.tidemark.dataflow.layout.RowDecoder;
+import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.query.ShardAccess;
+import io.tidemark.query.Step;
+import io.tidemark.query.operator.Execution;
+import io.tidemark.query.operator.Futures;
+import io.tidemark.query.operator.RowSource;
+import io.tidemark.query.operator.Shape;
+import io.tidemark.query.wire.RequestKind;
+import io.tidemark.query.wire.WireReader;
+import io.tidemark.storage.EpochGone;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.StorageFailure;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the rows with certain keys or prefixes, in place if this process has a copy. */
+public final class Lookup implements RowSource {
+  private static final int MAX_IN_FLIGHT = 64;
+  private static final int BYTES_PER_WORK_UNIT = 32;
+
+  private final Execution execution;
+  private final TableId table;
+  private final boolean whole;
+  private final KeyList wanted;
+  private final RowDecoder decoder;
+  private final BytesVector group = new BytesVector();
+  private final BytesVector keys = new BytesVector();
+  private final BytesVector values = new BytesVector();
+  private final Deque<Unfinished> unfinished = new ArrayDeque<>();
+  private final Deque<PendingRead> inFlight = new ArrayDeque<>();
+
+  private record Unfinished(int shard, byte[] request) {}
+
+  /** Makes a look-up by the layout's leading key columns, with one part for each. */
+  public Lookup(Execution execution, StoredLayout layout, List<KeyPart> parts, Shape shape) {
+    this.execution = execution;
+    this.table = layout.table();
+    this.whole = layout.hasWholeKey() && parts.size() == layout.keyColumns().size();
+    List<SqlType> keyTypes =
+        layout.keyColumns().stream().limit(parts.size()).map(shape.types()::get).toList();
+    this.wanted = new KeyList(execution, layout, parts, keyTypes);
+    this.decoder = layout.newDecoder(shape.needed());
+  }
+
+  @Override
+  public void open() {
+    unfinished.clear();
+    inFlight.clear();
+    wanted.evaluate();
+  }
+
+  @Override
+  public Step next() {
+    while (wanted.hasMore() || !unfinished.isEmpty() || !inFlight.isEmpty()) {
+      if (execution.shouldYield()) {
+        return Execution.YIELD;
+      }
+      keys.clear();
+      values.clear();
+      collect();
+      execution.spend(keys.size + values.used / BYTES_PER_WORK_UNIT);
+      if (keys.size > 0) {
+        Batch rows = decoder.decode(keys, values);
+        if (rows.size() > 0) {
+          return new Step.Rows(rows);
+        }
+      } else if (!inFlight.isEmpty()) {
+        return new Step.Wait(inFlight.getFirst().answer());
+      }
+    }
+    return Step.DONE;
+  }
+
+  /** Gathers stored rows until there are enough or all that is left is in flight. */
+  private void collect() {
+    while (keys.size < BATCH_ROWS) {
+      if (!inFlight.isEmpty() && inFlight.getFirst().answer().isDone()) {
+        PendingRead read = inFlight.removeFirst();
+        remember(read.shard(), KeyRead.readAnswer(Futures.resultOf(read.answer()), keys, values));
+      } else if (inFlight.size() == MAX_IN_FLIGHT) {
+        return;
+      } else if (!unfinished.isEmpty()) {
+        Unfinished rest = unfinished.removeFirst();
+        WireReader request = new WireReader(rest.request());
+        read(rest.shard(), KeyRead.decode(RequestKind.read(request), request));
+      } else if (wanted.hasMore()) {
+        read(wanted.nextGroup(group), new KeyRead(table, whole, group, null));
+      } else {
+        return;
+      }
+    }
+  }
+
+  private void read(int shard, KeyRead read) {
+    ShardAccess shards = execution.context().shards();
+    ShardReader local = shards.local(shard);
+    if (local == null || !readInPlace(shard, local, read)) {
+      inFlight.add(new PendingRead(shard, shards.read(shard, read.encode(), false)));
+    }
+  }
+
+  private boolean readInPlace(int shard, ShardReader local, KeyRead read) {
+    int before = keys.size;
+    try {
+      remember(shard, read.run(local, keys, values));
+      return true;
+    } catch (EpochGone | StorageFailure e) {
+      // Another copy will give all of these rows, so those that were read must go.
+      truncate(keys, before);
+      truncate(values, before);
+      return false;
+    }
+  }
+
+  private void remember(int shard, byte @Nullable [] rest) {
+    if (rest != null) {
+      unfinished.add(new Unfinished(shard, rest));
+    }
+  }
+
+  private static void truncate(BytesVector vector, int size) {
+    Arrays.fill(vector.nulls, size, vector.size, false);
+    vector.size = size;
+  }
+}

@@ -1,0 +1,34 @@
+package io.tidemark.query.wire;
+
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+
+/** The first field of a request for a shard. */
+public enum RequestKind {
+  GET_KEYS(1),
+  SCAN_PREFIXES(2),
+  SCAN_PAGE(3),
+  CHANGE_ROWS(4),
+  RUN_STATEMENT(5);
+
+  private final int tag;
+
+  RequestKind(int tag) {
+    this.tag = tag;
+  }
+
+  public static RequestKind read(WireReader in) {
+    int tag = in.readInt();
+    for (RequestKind kind : values()) {
+      if (kind.tag == tag) {
+        return kind;
+      }
+    }
+    throw new SqlException(SqlState.PROTOCOL_VIOLATION, "unknown kind of shard request: " + tag);
+  }
+
+  /** Starts a request of this kind. */
+  public WireWriter begin() {
+    return new WireWriter().writeLong(tag);
+  }
+}

@@ -1,0 +1,31 @@
+package io.tidemark.query.worker;
+
+import io.tidemark.query.ShardAccess;
+import io.tidemark.storage.ShardReader;
+import java.util.concurrent.CompletableFuture;
+
+/** A shard that is at hand, as the only one there is. Every read is done when it returns. */
+public final class OneShard implements ShardAccess {
+  private static final ShardReads READS = new ShardReads();
+
+  private final ShardReader reader;
+
+  public OneShard(ShardReader reader) {
+    this.reader = reader;
+  }
+
+  @Override
+  public int shardCount() {
+    return 1;
+  }
+
+  @Override
+  public ShardReader local(int shard) {
+    return reader;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
+    return CompletableFuture.completedFuture(READS.read(request, reader));
+  }
+}

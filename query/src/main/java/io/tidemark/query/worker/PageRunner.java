@@ -1,0 +1,63 @@
+package io.tidemark.query.worker;
+
+import io.tidemark.query.QueryMemory;
+import io.tidemark.query.Step;
+import io.tidemark.query.operator.Execution;
+import io.tidemark.query.operator.RowBuffer;
+import io.tidemark.query.operator.RowSource;
+import io.tidemark.query.operator.Shape;
+import io.tidemark.query.planning.FragmentPlan;
+import io.tidemark.query.read.Fragment;
+import io.tidemark.query.read.PageRequest;
+import io.tidemark.query.wire.Bindings;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.types.Batch;
+import io.tidemark.types.codec.RowCodec;
+import java.util.function.Consumer;
+
+/** Runs a fragment on one page at a time. It belongs to one thread at a time. */
+final class PageRunner {
+  private static final long MAX_OUTPUT_BYTES = 256 << 10;
+
+  /** A page bounds the memory of its operators, so they need no other limit. */
+  private final Execution execution =
+      new Execution(new QueryMemory(Long.MAX_VALUE, Long.MAX_VALUE));
+
+  private final Fragment fragment;
+  private final RowCodec codec;
+  private final RowBuffer output;
+  private final PageReader reader;
+  private final RowSource root;
+
+  PageRunner(Fragment fragment, FragmentPlan plan) {
+    Shape shape = fragment.shape();
+    this.fragment = fragment;
+    this.codec = RowCodec.of(shape.types(), shape.neededColumns());
+    this.output = new RowBuffer(shape);
+    this.reader = new PageReader(execution, plan.layout(), plan.storedColumns());
+    this.root = plan.over(reader).create(execution);
+  }
+
+  /** Answers a request, and offers itself for the next if its buffers have stayed small. */
+  byte[] run(PageRequest request, ShardReader shard, Consumer<PageRunner> recycle) {
+    execution.begin(
+        Bindings.decode(fragment.parameters(), request.bindings()).contextOn(new OneShard(shard)));
+    reader.seek(shard, request.after());
+    root.open();
+    output.clear();
+    for (Step step = Execution.YIELD; !(step instanceof Step.Done); step = root.next()) {
+      execution.beginTurn();
+      if (step instanceof Step.Rows(Batch rows)) {
+        output.addAll(rows);
+        if (output.sizeBytes() > MAX_OUTPUT_BYTES) {
+          reader.stop();
+        }
+      }
+    }
+    byte[] answer = PageRequest.answer(reader.lastKey(), codec.encodeBatch(output.batch()));
+    if (execution.end()) {
+      recycle.accept(this);
+    }
+    return answer;
+  }
+}

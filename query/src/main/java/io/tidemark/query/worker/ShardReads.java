@@ -1,0 +1,55 @@
+package io.tidemark.query.worker;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.tidemark.query.operator.Spares;
+import io.tidemark.query.planning.FragmentPlan;
+import io.tidemark.query.read.Fragment;
+import io.tidemark.query.read.KeyRead;
+import io.tidemark.query.read.PageRequest;
+import io.tidemark.query.wire.RequestKind;
+import io.tidemark.query.wire.WireReader;
+import io.tidemark.runtime.Codec;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.nio.ByteBuffer;
+
+/** Answers requests that read. Safe from any thread. */
+public final class ShardReads {
+  private static final int CACHED_PLAN_BYTES = 1 << 20;
+
+  /** Stands for the operators that are kept with a plan. */
+  private static final int EXTRA_BYTES_PER_PLAN = 8 << 10;
+
+  private final LoadingCache<ByteBuffer, Spares<PageRunner>> runners =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(CACHED_PLAN_BYTES)
+          .weigher(
+              (ByteBuffer plan, Spares<PageRunner> _) -> plan.capacity() + EXTRA_BYTES_PER_PLAN)
+          .build(ShardReads::compile);
+
+  /** Works as {@link ShardRequests#read} does. */
+  public byte[] read(byte[] request, ShardReader shard) {
+    WireReader in = new WireReader(request);
+    RequestKind kind = RequestKind.read(in);
+    return switch (kind) {
+      case GET_KEYS, SCAN_PREFIXES -> KeyRead.serve(kind, in, shard);
+      case SCAN_PAGE -> {
+        PageRequest page = PageRequest.decode(in);
+        Spares<PageRunner> spares = runners.get(ByteBuffer.wrap(page.fragment()));
+        yield spares.take().run(page, shard, spares::giveBack);
+      }
+      case CHANGE_ROWS, RUN_STATEMENT ->
+          throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a write was sent as a read");
+    };
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // Each key wraps a whole array.
+  private static Spares<PageRunner> compile(ByteBuffer encoded) {
+    Fragment fragment = Codec.decode(encoded.array(), Fragment.class);
+    FragmentPlan plan = new FragmentPlan(fragment);
+    return new Spares<>(() -> new PageRunner(fragment, plan));
+  }
+}

@@ -1,0 +1,49 @@
+package io.tidemark.query.write;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.query.PreparedQuery;
+import io.tidemark.query.QueryContext;
+import io.tidemark.query.QueryMemory;
+import io.tidemark.query.planning.Candidates;
+import io.tidemark.query.planning.PlannedQuery;
+import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Finds the new rows whose primary keys a table has at a transaction's epoch. */
+final class EpochKeys {
+  private final PreparedQuery taken;
+
+  EpochKeys(Relation.Table table) {
+    Relation.Virtual newRows =
+        new Relation.Virtual(new RelationId(table.id().value() + 1), "new rows", table.columns());
+    Rel plan =
+        new Rel.Join(
+            Rel.JoinKind.SEMI,
+            new Rel.Scan(newRows.id(), table.types()),
+            Candidates.all(table),
+            table.primaryKey(),
+            table.primaryKey(),
+            false,
+            null);
+    Catalog catalog = new Catalog(0, newRows.id().value() + 1, List.of(table, newRows));
+    taken = new PlannedQuery(plan, catalog, QueryMemory.OF_PROCESS);
+  }
+
+  CompletableFuture<?> findTaken(
+      Batch rows, QueryContext at, StatementRun run, Consumer<Batch> sink) {
+    QueryContext context =
+        new QueryContext(
+            at.parameters(),
+            at.shards(),
+            at.epoch(),
+            at.timeMicros(),
+            at.errors(),
+            _ -> CompletableFuture.completedFuture(rows));
+    return run.drain(taken, context, sink);
+  }
+}

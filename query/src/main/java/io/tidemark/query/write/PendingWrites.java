@@ -1,0 +1,102 @@
+package io.tidemark.query.write;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.query.QueryContext;
+import io.tidemark.query.QueryMemory;
+import io.tidemark.query.Transaction;
+import io.tidemark.query.planning.Lineage;
+import io.tidemark.query.planning.PlannedQuery;
+import io.tidemark.query.wire.RequestKind;
+import io.tidemark.query.wire.WireWriter;
+import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A transaction's changes, table by table. */
+public final class PendingWrites implements Transaction {
+  private final WriteBudget budget = new WriteBudget();
+  private final SortedMap<RelationId, PendingTable> tables = new TreeMap<>();
+
+  /** Works as {@link Transaction#autocommit} does. */
+  public static CompletableFuture<byte[]> requestFor(
+      Statement.Write write, Catalog catalog, QueryContext context, Executor executor) {
+    return StatementRun.start(
+        executor,
+        run -> {
+          if (write instanceof Statement.Insert insert) {
+            PendingWrites writes = new PendingWrites();
+            return writes
+                .insertQuery(insert, catalog, context, run)
+                .thenApply(_ -> writes.request());
+          }
+          return CompletableFuture.completedFuture(ShardWrites.statementRequest(write, context));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Long> execute(
+      Statement.Write write, Catalog catalog, QueryContext context, Executor executor) {
+    return StatementRun.start(
+        executor,
+        run -> {
+          PendingTable table = pending(TableChange.tableIn(catalog, write.table()));
+          return table
+              .checkKeys(context, run)
+              .thenCompose(_ ->
+                  write instanceof Statement.Insert insert
+                      ? insertQuery(insert, catalog, context, run)
+                      : table.edit(write, catalog, context, run))
+              .thenCompose(count -> table.checkKeys(context, run).thenApply(_ -> count));
+        });
+  }
+
+  @Override
+  public void insert(Relation.Table table, Batch rows) {
+    pending(table).insert(rows);
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return tables.values().stream().allMatch(PendingTable::isEmpty);
+  }
+
+  @Override
+  public byte[] request() {
+    WireWriter out = RequestKind.CHANGE_ROWS.begin();
+    tables.values().forEach(table -> table.writeTo(out));
+    return out.toBytes();
+  }
+
+  private CompletableFuture<Long> insertQuery(
+      Statement.Insert insert, Catalog catalog, QueryContext context, StatementRun run) {
+    for (RelationId read : Lineage.all(insert.rows(), catalog)) {
+      PendingTable written = tables.get(read);
+      if (written != null && !written.isEmpty()) {
+        throw SqlException.unsupported(
+            "reading \"%s\" after writing it in the same transaction"
+                .formatted(catalog.get(read).name()));
+      }
+    }
+    PendingTable table = pending(TableChange.tableIn(catalog, insert.table()));
+    AtomicLong count = new AtomicLong();
+    return run.drain(
+            new PlannedQuery(insert.rows(), catalog, QueryMemory.OF_PROCESS),
+            context,
+            rows -> {
+              table.insert(rows);
+              count.addAndGet(rows.size());
+            })
+        .thenApply(_ -> count.get());
+  }
+
+  private PendingTable pending(Relation.Table table) {
+    return tables.computeIfAbsent(table.id(), _ -> new PendingTable(table, budget));
+  }
+}

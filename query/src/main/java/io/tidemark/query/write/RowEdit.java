@@ -1,0 +1,86 @@
+package io.tidemark.query.write;
+
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.query.QueryContext;
+import io.tidemark.query.QueryMemory;
+import io.tidemark.query.operator.Execution;
+import io.tidemark.query.operator.Expressions;
+import io.tidemark.query.operator.Formula;
+import io.tidemark.query.operator.RowBuffer;
+import io.tidemark.query.operator.RowTest;
+import io.tidemark.query.operator.Shape;
+import io.tidemark.query.planning.Candidates;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.types.Batch;
+import io.tidemark.types.InvariantViolation;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One run of an UPDATE or DELETE: it turns rows that may match into a {@link TableChange}. */
+final class RowEdit {
+  private final Relation.Table table;
+  private final Expr condition;
+  private final QueryContext context;
+  private final RowTest test;
+  private final @Nullable Formula newRow;
+  private final RowBuffer matches;
+
+  RowEdit(Statement.Write write, Relation.Table table, QueryContext context) {
+    List<Expr> expressions = expressionsOf(write);
+    Execution execution = new Execution(QueryMemory.OF_PROCESS);
+    execution.begin(context);
+    this.table = table;
+    this.context = context;
+    this.condition = expressions.getFirst();
+    this.test = new RowTest(execution, condition);
+    this.newRow =
+        write instanceof Statement.Update update ? new Formula(execution, update.newRow()) : null;
+    this.matches = new RowBuffer(Shape.whole(table.types()));
+  }
+
+  static List<Expr.Parameter> parametersOf(Statement.Write write) {
+    return Expressions.parameters(expressionsOf(write).stream());
+  }
+
+  /** Returns the plan of the rows that match. */
+  Rel matching() {
+    return new Rel.Filter(Candidates.all(table), condition);
+  }
+
+  /** Returns a plan that has all rows that match, and that cannot fail on any row. */
+  Rel candidates() {
+    return Candidates.byKey(table, condition);
+  }
+
+  /** Adds the change of the matching rows of a shard that is at hand. */
+  void applyTo(ShardReader shard, TableChange change) {
+    LocalQuery.run(table, matching(), context, shard, rows -> apply(rows, change));
+  }
+
+  /** Adds the change of those rows that match. */
+  void apply(Batch rows, TableChange change) {
+    int count = test.select(rows);
+    matches.clear();
+    matches.gather(rows, test.rows(), count);
+    change.removed().add(matches.batch());
+    if (newRow != null && count > 0) {
+      Batch updated = new Batch(newRow.evaluate(matches.batch()), count);
+      Constraints.checkNotNull(table, updated);
+      change.added().add(updated);
+    }
+  }
+
+  /** Returns the condition, and then the new row's expressions. */
+  private static List<Expr> expressionsOf(Statement.Write write) {
+    return switch (write) {
+      case Statement.Update update ->
+          Stream.concat(Stream.of(update.condition()), update.newRow().stream()).toList();
+      case Statement.Delete delete -> List.of(delete.condition());
+      case Statement.Insert _ -> throw new InvariantViolation("an INSERT edits no rows");
+    };
+  }
+}

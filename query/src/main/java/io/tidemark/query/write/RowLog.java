@@ -1,0 +1,74 @@
+package io.tidemark.query.write;
+
+import io.tidemark.plan.Relation;
+import io.tidemark.query.wire.WireReader;
+import io.tidemark.query.wire.WireWriter;
+import io.tidemark.types.Batch;
+import io.tidemark.types.codec.RowCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Rows of one table, kept as encoded batches. */
+final class RowLog {
+  private final RowCodec codec;
+  private final WriteBudget budget;
+  private final List<byte[]> batches = new ArrayList<>();
+  private long rowCount;
+
+  RowLog(Relation.Table table, WriteBudget budget) {
+    this.codec = RowCodec.of(table.types());
+    this.budget = budget;
+  }
+
+  /** Adds rows that have no weights. */
+  void add(Batch rows) {
+    if (rows.size() > 0) {
+      byte[] encoded = codec.encodeBatch(rows);
+      budget.take(rows.size(), encoded.length);
+      batches.add(encoded);
+      rowCount += rows.size();
+    }
+  }
+
+  /** Adds the rows of another log, whose budget has counted them. */
+  void addAll(RowLog other) {
+    batches.addAll(other.batches);
+    rowCount += other.rowCount;
+  }
+
+  /** Like {@link #addAll}, and empties the other log. */
+  void takeFrom(RowLog other) {
+    addAll(other);
+    other.batches.clear();
+    other.rowCount = 0;
+  }
+
+  long rowCount() {
+    return rowCount;
+  }
+
+  /** Returns the batches, each decoded only when it is reached. */
+  Stream<Batch> batches() {
+    return batches.stream().map(codec::decodeBatch);
+  }
+
+  /** Returns a supplier of each batch. */
+  List<Supplier<Batch>> deferred() {
+    return batches.stream().<Supplier<Batch>>map(each -> () -> codec.decodeBatch(each)).toList();
+  }
+
+  void writeTo(WireWriter out) {
+    out.writeLong(rowCount).writeLong(batches.size());
+    batches.forEach(out::writeBytes);
+  }
+
+  /** Adds the rows that {@link #writeTo} wrote. */
+  void readFrom(WireReader in) {
+    rowCount += in.readLong();
+    for (int count = in.readInt(); count > 0; count--) {
+      batches.add(in.readBytes());
+    }
+  }
+}
