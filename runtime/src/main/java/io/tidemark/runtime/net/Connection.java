@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -32,16 +33,19 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final Hello hello;
   private final Outbox outbox;
+  private final Shortcut shortcut;
   private final BiConsumer<End, String> onEnd;
   private @Nullable ChannelHandlerContext context;
   private boolean welcomed;
   private boolean ended;
-  private boolean awaitingReceipt = true;
+  private volatile boolean awaitingReceipt = true;
+  private boolean writing;
   private int silentTicks;
 
   Connection(Hello hello, Outbox outbox, BiConsumer<End, String> onEnd) {
     this.hello = hello;
     this.outbox = outbox;
+    shortcut = new Shortcut(outbox);
     this.onEnd = onEnd;
   }
 
@@ -64,13 +68,33 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Writes waiting messages for as long as the socket takes them. */
   void flush() {
-    if (context == null || !welcomed) {
+    if (context == null || !welcomed || ended || !shortcut.tryTurn()) {
       return;
     }
-    while (!ended && !outbox.isEmpty() && context.channel().isWritable()) {
-      awaitingReceipt = true;
-      context.writeAndFlush(outbox.takeChunk(context.alloc()), context.voidPromise());
+    ByteBuf remainder = shortcut.takeRemainder();
+    if (remainder != null) {
+      write(context, remainder);
     }
+    while (!ended && !writing && !outbox.isEmpty()) {
+      write(context, outbox.takeChunk(context.alloc()));
+    }
+    if (!writing) {
+      shortcut.endTurn();
+    }
+  }
+
+  /** From any thread: see {@link Shortcut#trySend}. */
+  boolean trySend(Frame frame) {
+    boolean sent = shortcut.trySend(frame);
+    if (sent) {
+      awaitingReceipt = true;
+    }
+    return sent;
+  }
+
+  /** From any thread. */
+  boolean needsFlush() {
+    return shortcut.needsLoop();
   }
 
   void close(String reason) {
@@ -105,15 +129,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     } else {
       welcomed = true;
       context.pipeline().remove(LengthFieldBasedFrameDecoder.class);
+      // Bulk messages come in bursts, which the loop sends with fewer system calls.
+      if (!ended
+          && Traffic.of(hello.channel()) != Traffic.BULK
+          && context.channel() instanceof UnixChannel socket) {
+        shortcut.open(socket.fd());
+      }
       flush();
-    }
-  }
-
-  @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (context.channel().isWritable()) {
-      // Netty calls this from inside a write, where another would not be flushed.
-      context.executor().execute(this::flush);
     }
   }
 
@@ -127,9 +149,30 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     close(cause.toString());
   }
 
+  private void write(ChannelHandlerContext context, ByteBuf bytes) {
+    awaitingReceipt = true;
+    var written = context.writeAndFlush(bytes);
+    writing = !written.isSuccess();
+    if (writing) {
+      written.addListener(_ -> {
+        if (written.isSuccess()) {
+          // Netty calls this from inside a flush, where another would be put off.
+          context
+              .executor()
+              .execute(() -> {
+                writing = false;
+                flush();
+              });
+        } else {
+          close(String.valueOf(written.cause()));
+        }
+      });
+    }
+  }
+
   /** Counts ticks rather than time, so that a pause of this process is not blamed on the peer. */
   private void tick() {
-    boolean expectsReceipt = awaitingReceipt || !outbox.isEmpty();
+    boolean expectsReceipt = awaitingReceipt || writing;
     Duration patience = Traffic.of(hello.channel()).patience;
     if (expectsReceipt && ++silentTicks * TICK_MILLIS > patience.toMillis()) {
       close("the peer has read nothing for " + patience.toMillis() + " ms");
@@ -139,6 +182,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private void end(End end, String reason) {
     if (!ended) {
       ended = true;
+      shortcut.close();
       if (context != null) {
         context.close();
       }

@@ -23,7 +23,7 @@ final class Link {
   private final AtomicBoolean flushDue = new AtomicBoolean();
   private final AtomicBoolean overflowing = new AtomicBoolean();
   private Address address;
-  private @Nullable Connection connection;
+  private volatile @Nullable Connection connection;
   private boolean resting;
   private String lastFailure = "";
 
@@ -38,12 +38,16 @@ final class Link {
 
   /** Safe from any thread. */
   void send(Frame frame) {
-    if (!outbox.offer(frame)) {
-      if (overflowing.compareAndSet(false, true)) {
-        LOG.warn(
-            "Dropping {} messages to {}: too many bytes wait for it", hello.channel(), hello.to());
+    Connection current = connection;
+    if (current != null && current.trySend(frame)) {
+      if (!current.needsFlush()) {
+        return;
       }
-    } else if (flushDue.compareAndSet(false, true)) {
+    } else if (!outbox.offer(frame) && overflowing.compareAndSet(false, true)) {
+      LOG.warn(
+          "Dropping {} messages to {}: too many bytes wait for it", hello.channel(), hello.to());
+    }
+    if (flushDue.compareAndSet(false, true)) {
       onLoop(this::flush);
     }
   }

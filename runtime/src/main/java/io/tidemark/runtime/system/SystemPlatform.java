@@ -2,6 +2,7 @@ package io.tidemark.runtime.system;
 
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Disk;
+import io.tidemark.runtime.Linux;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
@@ -113,7 +114,7 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   @Override
   public Loop newBulkLoop(String name) {
     Loop loop = newLoop(name);
-    loop.execute(ThreadPriority::lower);
+    loop.execute(Linux::lowerThreadPriority);
     return loop;
   }
 

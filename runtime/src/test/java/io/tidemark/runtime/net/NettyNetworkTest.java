@@ -22,6 +22,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -91,6 +93,40 @@ class NettyNetworkTest {
 
     for (Note note : sent) {
       assertThat(Arrays.equals(Codec.encode(inbox.take()), Codec.encode(note))).isTrue();
+    }
+  }
+
+  @Test
+  void sendersOnManyThreadsKeepTheirOrderThroughAFullSocket() throws Exception {
+    int senders = 4;
+    int notesEach = 1500;
+    var inbox = new LinkedBlockingQueue<Note>();
+    var permits = new Semaphore(1);
+    bob.listen(
+        Channel.REQUEST,
+        Note.class,
+        Runnable::run,
+        (_, note) -> {
+          permits.acquireUninterruptibly();
+          inbox.add(new Note(note.number()));
+        });
+    ann.introduce(BOB, bob.address().toString());
+    ann.send(BOB, Channel.REQUEST, new Note(-1));
+    inbox.take();
+    List<byte[]> payload = List.of(new byte[9001]);
+    IntConsumer sendFrom =
+        first ->
+            IntStream.range(first, first + notesEach)
+                .forEach(number -> ann.send(BOB, Channel.REQUEST, new Note(number, payload)));
+
+    sendFrom.accept(0);
+    permits.release(senders * notesEach);
+    IntStream.range(1, senders).parallel().forEach(sender -> sendFrom.accept(sender * notesEach));
+
+    int[] received = new int[senders];
+    for (int count = 0; count < senders * notesEach; count++) {
+      int number = inbox.take().number();
+      assertThat(number % notesEach).isEqualTo(received[number / notesEach]++);
     }
   }
 
