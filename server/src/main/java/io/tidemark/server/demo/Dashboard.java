@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Prints the demo's figures. All figures of one screen come from one epoch. */
@@ -61,8 +62,9 @@ final class Dashboard {
 
   void show() {
     StringBuilder screen = new StringBuilder();
-    Console console = System.console();
-    screen.append(console != null && console.isTerminal() ? CLEAR_SCREEN : "\n");
+    boolean terminal =
+        Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
+    screen.append(terminal ? CLEAR_SCREEN : "\n");
     try (Connection connection = LocalSql.connect(nodes.get(gateway).sqlPort(), QUERY_TIMEOUT);
         var statement = connection.createStatement()) {
       connection.setAutoCommit(false);
