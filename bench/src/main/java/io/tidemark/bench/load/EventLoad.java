@@ -8,6 +8,7 @@ import io.tidemark.connectors.marketplace.Schedule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -115,27 +116,16 @@ public final class EventLoad implements AutoCloseable {
 
     Writer(String brokers, int[] partitions) {
       this.partitions = partitions;
-      Map<String, Object> settings =
-          Map.of(
-              "bootstrap.servers",
-              brokers,
-              "compression.type",
-              "lz4",
-              // A new partition may refuse a first batch and then take the second before it.
-              "max.in.flight.requests.per.connection",
-              1,
-              "linger.ms",
-              20,
-              "batch.size",
-              128 << 10,
-              "buffer.memory",
-              128 << 20,
-              "max.request.size",
-              8 << 20,
-              "send.buffer.bytes",
-              -1,
-              "enable.metrics.push",
-              false);
+      Map<String, Object> settings = new HashMap<>();
+      settings.put("bootstrap.servers", brokers);
+      settings.put("compression.type", "lz4");
+      settings.put("linger.ms", 20);
+      settings.put("batch.size", 128 << 10);
+      settings.put("buffer.memory", 128 << 20);
+      settings.put("max.request.size", 8 << 20);
+      settings.put("send.buffer.bytes", -1);
+      // A new partition may refuse a first batch and then take the second before it.
+      settings.put("max.in.flight.requests.per.connection", 1);
       producer =
           new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
       for (EventStream stream : EventStream.values()) {

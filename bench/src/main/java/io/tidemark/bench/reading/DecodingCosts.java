@@ -20,7 +20,7 @@ final class DecodingCosts {
   private static final int PASSES = 60;
 
   /** One stream's events, end to end. Event i lies between bounds i and i + 1. */
-  record Sample(EventStream stream, byte[] bytes, int[] bounds) {}
+  private record Sample(EventStream stream, byte[] bytes, int[] bounds) {}
 
   private final Marketplace marketplace;
   private final Random random = new Random(1);
@@ -31,15 +31,13 @@ final class DecodingCosts {
 
   void print() {
     print("decode, as produced", event -> event);
-    List<Sample> tidy = samples(event -> event);
-    Cost.print("Jackson per batch", () -> JacksonPerBatch.decode(tidy, PASSES));
     print("decode, with spaces", event -> event.replace(",\"", ", \"").replace("\":", "\": "));
     print("decode, fields in random order", this::shuffled);
     print("decode, with non-ASCII text", event -> event.replace("}", ",\"city\":\"Köln\"}"));
-    print("decode, with an escape", event -> event.replace("}", ",\"url\":\"a\\/b\"}"));
+    print("decode, with an escape elsewhere", event -> event.replace("}", ",\"url\":\"a\\/b\"}"));
     print(
         "decode, with a nested field", event -> event.replace("}", ",\"tags\":[\"a\",{\"b\":1}]}"));
-    print("decode, as produced, after the untidy ones", event -> event);
+    print("decode, with escaped text in a column", e -> e.replace("Z\"", "\\u005a\""));
   }
 
   private void print(String label, UnaryOperator<String> rewrite) {

@@ -13,11 +13,9 @@ import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.types.NodeId;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -85,13 +83,6 @@ public final class SourcesCommand implements Callable<Integer> {
       System.out.println("The producer is " + events.behindMillis() + " ms behind");
       Offsets end = Offsets.dueBy(schedule, events.finish());
       Cost.print("fetch and decode, a backlog", () -> lane.read(Offsets.dueBy(schedule, 0), end));
-      Cost.print(
-          "KafkaConsumer and decode, a backlog",
-          () ->
-              Stream.of(EventStream.values())
-                  .mapToLong(
-                      s -> ConsumerCost.read(brokers, s, Arrays.copyOf(end.of(s), LANE_PARTITIONS)))
-                  .sum());
     }
   }
 

@@ -28,7 +28,7 @@ public final class JsonDecoder {
   private final SqlType[] types;
   private final Shortcut[] shortcuts;
   private final Vector[] vectors;
-  private final FlatScanner scanner;
+  private final PredictingScanner scanner;
   private final GeneralParser parser;
   private final FieldTexts texts;
   private int rows;
@@ -41,7 +41,7 @@ public final class JsonDecoder {
     Arrays.setAll(shortcuts, i -> shortcutFor(types[i], wanted.get(i)));
     vectors = Batch.vectorsOf(List.of(types));
     ColumnNames names = new ColumnNames(columns);
-    scanner = new FlatScanner(names);
+    scanner = new PredictingScanner(names);
     parser = new GeneralParser(names);
     texts = new FieldTexts(types.length);
   }

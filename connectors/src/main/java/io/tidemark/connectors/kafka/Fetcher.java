@@ -42,7 +42,10 @@ final class Fetcher implements AutoCloseable {
 
   // The broker waits for this much or this long, so that one fetch carries many batches.
   private static final int MIN_FETCH_BYTES = 256 << 10;
-  private static final int MAX_WAIT_MILLIS = 20;
+  private static final int MAX_WAIT_MILLIS = 40;
+
+  /** While the broker has nothing more to give, a look at the sockets is not worth its cost. */
+  private static final long QUIET_NANOS = Duration.ofMillis(5).toNanos();
 
   private static final long ERROR_PAUSE_NANOS = Duration.ofMillis(20).toNanos();
 
@@ -55,6 +58,7 @@ final class Fetcher implements AutoCloseable {
   private final Clock clock;
   private final Set<PartitionBuffer> inFlight = new HashSet<>();
   private final Map<Integer, Integer> damagedFetches = new HashMap<>();
+  private long lastPollNanos;
   private long nextFetchNanos;
   private OptionalLong otherIdSinceNanos = OptionalLong.empty();
   private int rotation;
@@ -63,11 +67,17 @@ final class Fetcher implements AutoCloseable {
   Fetcher(TopicLink link, Clock clock) {
     this.link = link;
     this.clock = clock;
+    lastPollNanos = clock.nanos() - QUIET_NANOS;
     nextFetchNanos = clock.nanos();
   }
 
   /** Takes in the answers that have come, and asks for more. */
   void poll(List<PartitionBuffer> partitions) throws UnreadableLog {
+    if (clock.nanos() - lastPollNanos < QUIET_NANOS
+        && partitions.stream().noneMatch(PartitionBuffer::hasUnfetched)) {
+      return;
+    }
+    lastPollNanos = clock.nanos();
     link.poll();
     if (failure != null) {
       throw failure;

@@ -63,6 +63,10 @@ final class PartitionBuffer {
     return fetchOffset;
   }
 
+  boolean hasUnfetched() {
+    return fetchOffset < stableEnd;
+  }
+
   int bufferedBytes() {
     return bufferedBytes;
   }
@@ -122,7 +126,7 @@ final class PartitionBuffer {
     if (!batches.isEmpty()) {
       return new Backlog(stableEnd - position, batches.getFirst().baseTimestamp());
     }
-    return fetchOffset < stableEnd
+    return hasUnfetched()
         ? new Backlog(stableEnd - fetchOffset, lastMillis)
         : new Backlog(0, SourceReader.UNLIMITED);
   }

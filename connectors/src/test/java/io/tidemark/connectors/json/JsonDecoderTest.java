@@ -31,6 +31,7 @@ class JsonDecoderTest {
           "{'id':-1234567890123,'name':null,'extra':1.5e-3,'ok':false}",
           " { 'ID' : '7' , 'name' : 'größe 字' , 'more' : 'x' }\n",
           "{'a_rather_long_name_for_a_time':'2027-01-04T22:00:00.123Z','Id':0,'id':10}",
+          "{'x':[[],{},{'a\\\\':[true ,'\\u00e9\\/é'],'b':-0}],'name':[1,{'c':null}]}",
           "{'name':'a\\nb','nested':{'id':[1,2]},'price':1E2}");
 
   private final JsonDecoder decoder = new JsonDecoder(COLUMNS, ALL);
@@ -118,7 +119,7 @@ class JsonDecoderTest {
   void onDamagedEventsTheScannerAgreesWithJacksonWhateverItHasLearned() {
     Random random = new Random(7);
     ColumnNames names = new ColumnNames(COLUMNS);
-    FlatScanner scanner = new FlatScanner(names);
+    PredictingScanner scanner = new PredictingScanner(names);
     int accepted = 0;
     for (int round = 0; round < 100_000; round++) {
       byte[] event = damaged(random);
@@ -130,7 +131,7 @@ class JsonDecoderTest {
       String text = new String(event, StandardCharsets.UTF_8);
 
       boolean accepts = scanner.scan(both, 0, event.length, scanned);
-      assertThat(new FlatScanner(names).scan(event, 0, event.length, parsed))
+      assertThat(new PredictingScanner(names).scan(event, 0, event.length, parsed))
           .as(text)
           .isEqualTo(accepts);
       if (accepts) {
@@ -168,7 +169,7 @@ class JsonDecoderTest {
 
   private static byte[] damaged(Random random) {
     byte[] event = bytes(SAMPLES.get(random.nextInt(SAMPLES.size())));
-    byte[] alphabet = bytes("{}[]':, \n\0\\.-+eE019ntfÿ");
+    byte[] alphabet = bytes("{}[]':, \n\0\\.-+eE019ntfuÿ");
     for (int edits = random.nextInt(3); edits > 0; edits--) {
       event[random.nextInt(event.length)] =
           random.nextInt(4) == 0
