@@ -35,6 +35,7 @@ import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -216,7 +217,7 @@ final class SelectBinder {
   /** Makes these values columns of the rows, for {@link #columnOf}. */
   private void materialize(List<Expr> values) {
     Extension extension = new Extension(node, binding.ids());
-    for (Expr value : values) {
+    for (Expr value : new LinkedHashSet<>(values)) {
       current.put(value, extension.columnFor(binding.typing().settle(valueOf(value))));
     }
     node = extension.node();
