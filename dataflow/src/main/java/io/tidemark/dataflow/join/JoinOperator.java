@@ -1,0 +1,101 @@
+package io.tidemark.dataflow.join;
+
+import io.tidemark.dataflow.Operator;
+import io.tidemark.plan.Rel;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * An equi-join of two changing inputs. The left's changes meet the right's old rows, and then the
+ * right's changes meet the left's new rows.
+ *
+ * <p>A side whose rows are emitted by whether they have a match stores each row's number of
+ * matches. A change therefore costs work in proportion to the rows that it pairs with, whatever the
+ * condition and however many rows share its key on its own side.
+ */
+public final class JoinOperator implements Operator {
+  /** Hears of pairs for which the condition fails. They count as no match. */
+  public interface FailedPairs {
+    /** The row has the left's columns, then the right's. Its weight is negative when it goes. */
+    void report(Batch pairs, int row, SqlException error);
+  }
+
+  private final Side left;
+  private final Side right;
+  private final Pairing pairing;
+  private final JoinOutput output;
+
+  /**
+   * Creates a join that keeps each side's rows in its table. A table without order is cheaper, and
+   * promises that the side never has two rows with one key, apart from keys that match nothing
+   * because of a NULL.
+   */
+  public JoinOperator(Rel.Join join, TableId leftTable, TableId rightTable, FailedPairs failures) {
+    List<SqlType> leftTypes = join.left().types();
+    Side.Alone leftAlone =
+        switch (join.kind()) {
+          case INNER -> Side.Alone.NEVER;
+          case LEFT, FULL, ANTI -> Side.Alone.IF_UNMATCHED;
+          case SEMI -> Side.Alone.IF_MATCHED;
+        };
+    Side.Alone rightAlone =
+        join.kind() == Rel.JoinKind.FULL ? Side.Alone.IF_UNMATCHED : Side.Alone.NEVER;
+    left = new Side(leftTypes, join.leftKeys(), join.nullsMatch(), leftTable, 0, leftAlone);
+    right =
+        new Side(
+            join.right().types(),
+            join.rightKeys(),
+            join.nullsMatch(),
+            rightTable,
+            leftTypes.size(),
+            rightAlone);
+    output = new JoinOutput(join.types());
+    pairing = new Pairing(join, output, failures);
+  }
+
+  @Override
+  public void process(List<Batch> inputs, ShardWriter state, Consumer<Batch> consumer) {
+    output.sendTo(consumer);
+    apply(left, inputs.get(0), right, state);
+    apply(right, inputs.get(1), left, state);
+  }
+
+  private void apply(Side side, Batch input, Side other, ShardWriter state) {
+    if (input.size() == 0) {
+      return;
+    }
+    Changes changes = side.changes;
+    changes.load(input);
+    other.table.read(
+        changes.keys(),
+        state,
+        page -> {
+          Vector[] columns = other.format.decodeWhole(page.rows, null, page.size());
+          pairing.match(side, input, other, page, columns);
+          if (other.alone != Side.Alone.NEVER) {
+            for (int row = 0; row < page.size(); row++) {
+              int flip =
+                  other.alone.copies(page.matches[row])
+                      - other.alone.copies(page.storedMatches[row]);
+              output.addAlone(other, columns, row, flip * page.counts[row]);
+            }
+            output.flushAlone(other, columns);
+            other.table.writeMatches(page, state);
+          }
+        });
+    if (side.alone != Side.Alone.NEVER) {
+      for (int change = 0; change < changes.size(); change++) {
+        long weight = side.alone.copies(changes.matches[change]) * changes.weights[change];
+        output.addAlone(side, input.columns(), changes.inputRows[change], weight);
+      }
+      output.flushAlone(side, input.columns());
+    }
+    side.table.write(changes, state);
+  }
+}

@@ -1,0 +1,89 @@
+package io.tidemark.dataflow.join;
+
+import io.tidemark.expression.Condition;
+import io.tidemark.plan.Rel;
+import io.tidemark.types.Batch;
+import io.tidemark.types.Vector;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Pairs one side's changes with a page of the other's rows, and counts the matches of both. */
+final class Pairing {
+  private static final int CAPACITY = JoinOutput.BATCH_ROWS;
+
+  private final @Nullable Condition condition;
+  private final boolean emitsPairs;
+  private final JoinOutput output;
+  private final JoinOperator.FailedPairs failures;
+  private final Vector[] columns;
+  private final int[] changeOf = new int[CAPACITY];
+  private final int[] inputRowOf = new int[CAPACITY];
+  private final int[] pageRowOf = new int[CAPACITY];
+  private final long[] weights = new long[CAPACITY];
+  private final int[] allPairs = IntStream.range(0, CAPACITY).toArray();
+
+  Pairing(Rel.Join join, JoinOutput output, JoinOperator.FailedPairs failures) {
+    this.condition = join.condition() == null ? null : Condition.tolerant(join.condition());
+    this.emitsPairs = join.kind() != Rel.JoinKind.SEMI && join.kind() != Rel.JoinKind.ANTI;
+    this.output = output;
+    this.failures = failures;
+    this.columns =
+        Batch.vectorsOf(
+            Stream.concat(join.left().types().stream(), join.right().types().stream()).toList());
+  }
+
+  void match(Side side, Batch input, Side other, Page page, Vector[] pageColumns) {
+    Changes changes = side.changes;
+    int row = 0;
+    int change = changes.first[page.keys[0]];
+    while (row < page.size()) {
+      int count = 0;
+      for (; count < CAPACITY && row < page.size(); count++) {
+        changeOf[count] = change;
+        inputRowOf[count] = changes.inputRows[change];
+        pageRowOf[count] = row;
+        weights[count] = Math.multiplyExact(changes.weights[change], page.counts[row]);
+        change = changes.next[change];
+        if (change == Changes.NONE && ++row < page.size()) {
+          change = changes.first[page.keys[row]];
+        }
+      }
+      if (emitsPairs || condition != null) {
+        gather(side, input.columns(), inputRowOf, count);
+        gather(other, pageColumns, pageRowOf, count);
+      }
+      accept(new Batch(columns, count, weights), side, other, page);
+    }
+  }
+
+  private void gather(Side side, Vector[] from, int[] rows, int count) {
+    for (int i = 0; i < side.width; i++) {
+      columns[side.firstColumn + i].clear();
+      columns[side.firstColumn + i].gather(from[i], rows, count);
+    }
+  }
+
+  private void accept(Batch pairs, Side side, Side other, Page page) {
+    int count = pairs.size();
+    int[] matched = allPairs;
+    if (condition != null) {
+      count = condition.select(pairs);
+      matched = condition.rows();
+      condition.failures().byRow().forEach((row, error) -> failures.report(pairs, row, error));
+    }
+    for (int i = 0; i < count; i++) {
+      int change = changeOf[matched[i]];
+      int row = pageRowOf[matched[i]];
+      if (side.alone != Side.Alone.NEVER) {
+        side.changes.matches[change] += page.counts[row];
+      }
+      if (other.alone != Side.Alone.NEVER) {
+        page.matches[row] += side.changes.weights[change];
+      }
+    }
+    if (emitsPairs && count > 0) {
+      output.sendPairs(pairs, matched, count);
+    }
+  }
+}

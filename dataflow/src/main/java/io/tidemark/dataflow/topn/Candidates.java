@@ -1,0 +1,207 @@
+package io.tidemark.dataflow.topn;
+
+import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.plan.Rel;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.codec.RowCodec;
+import io.tidemark.types.codec.RowOrder;
+import io.tidemark.types.codec.Varints;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One shard's threshold and all its rows that sort at or before it. Without a threshold, these are
+ * all its rows.
+ *
+ * <p>The stored value is a number for the filter's own use, the threshold and then the rows. Each
+ * row is a weight, a length and its bytes; a threshold of weight 0 is none.
+ */
+final class Candidates {
+  private final TableId table;
+  private final RowCodec codec;
+  private final RowOrder order;
+  private final Vector[] columns;
+  private final Vector[] threshold;
+  private final BytesVector key = new BytesVector();
+  private final BytesVector stored = new BytesVector();
+  private final BytesVector encoded = new BytesVector();
+  private final BytesVector thresholdBytes = new BytesVector();
+  private Tally rows = new Tally();
+  private Tally trimmed = new Tally();
+  private long total;
+  private int storedRowsAt;
+  private int storedEnd;
+  private int[] selected = {};
+
+  Candidates(Rel.TopN topN, TableId table) {
+    List<SqlType> types = topN.input().types();
+    this.table = table;
+    this.codec = RowCodec.of(types);
+    this.order = new RowOrder(SortedFormat.totalOrder(topN));
+    this.columns = Batch.vectorsOf(types);
+    this.threshold = Batch.vectorsOf(types);
+    key.add(new byte[1]);
+  }
+
+  /** Reads the stored value as far as the threshold, and returns its number or else 0. */
+  int loadThreshold(ShardWriter state) {
+    forget();
+    stored.clear();
+    state.get(table, key, stored);
+    if (stored.isNull(0)) {
+      storedRowsAt = storedEnd;
+      return 0;
+    }
+    int start = stored.starts[0];
+    int weightAt = Varints.skip(stored.data, start);
+    int lengthAt = Varints.skip(stored.data, weightAt);
+    int bytesAt = Varints.skip(stored.data, lengthAt);
+    storedRowsAt = bytesAt + (int) Varints.read(stored.data, lengthAt);
+    storedEnd = start + stored.lengths[0];
+    if (Varints.read(stored.data, weightAt) != 0) {
+      setThreshold(stored.data, bytesAt, storedRowsAt - bytesAt);
+    }
+    return (int) Varints.read(stored.data, start);
+  }
+
+  void loadRows() {
+    total = addStoredRows(rows, 1);
+  }
+
+  void forget() {
+    thresholdBytes.clear();
+    rows.clear();
+    total = 0;
+  }
+
+  boolean hasThreshold() {
+    return thresholdBytes.size > 0;
+  }
+
+  /** Returns how many candidates there are, counting copies. */
+  long total() {
+    return total;
+  }
+
+  /** Lists in {@link #selected} the rows that reach the threshold, and returns how many. */
+  int select(Batch batch) {
+    selected = Scratch.atLeast(selected, batch.size());
+    int count = 0;
+    for (int row = 0; row < batch.size(); row++) {
+      selected[count] = row;
+      count += (!hasThreshold() || order.compare(batch.columns(), row, threshold, 0) <= 0) ? 1 : 0;
+    }
+    return count;
+  }
+
+  int[] selected() {
+    return selected;
+  }
+
+  void addSelected(Batch batch, int count) {
+    encoded.clear();
+    codec.encode(batch.columns(), selected, count, encoded);
+    for (int i = 0; i < count; i++) {
+      rows.add(encoded, i, batch.weight(selected[i]));
+      total += batch.weight(selected[i]);
+    }
+  }
+
+  /** Moves the threshold to the row in this place, if there is one, and drops the rows after it. */
+  void trim(long place) {
+    int[] live = IntStream.range(0, rows.size()).filter(row -> rows.weight(row) != 0).toArray();
+    Vector[] values = decode(rows.strings(), live, live.length);
+    List<Integer> sorted =
+        IntStream.range(0, live.length)
+            .boxed()
+            .sorted((a, b) -> order.compare(values, a, values, b))
+            .toList();
+    trimmed.clear();
+    total = 0;
+    for (int i : sorted) {
+      if (total >= place && order.compare(values, i, threshold, 0) > 0) {
+        break;
+      }
+      trimmed.add(rows.strings(), live[i], rows.weight(live[i]));
+      total += rows.weight(live[i]);
+      if (total >= place) {
+        setThreshold(
+            rows.strings().data, rows.strings().starts[live[i]], rows.strings().lengths[live[i]]);
+      }
+    }
+    Tally old = rows;
+    rows = trimmed;
+    trimmed = old;
+  }
+
+  void differenceFromStored(Tally difference) {
+    difference.clear();
+    addStoredRows(difference, -1);
+    for (int row = 0; row < rows.size(); row++) {
+      difference.add(rows.strings(), row, rows.weight(row));
+    }
+  }
+
+  void store(int number, ShardWriter state) {
+    encoded.clear();
+    if (total == 0 && !hasThreshold()) {
+      encoded.addNull();
+    } else {
+      encoded.reserveBytes(
+          rows.strings().used + thresholdBytes.used + 2 * Varints.MAX_BYTES * (rows.size() + 2));
+      int at = Varints.write(encoded.data, 0, number);
+      at =
+          hasThreshold()
+              ? write(thresholdBytes, 0, 1, at)
+              : Varints.write(encoded.data, Varints.write(encoded.data, at, 0), 0);
+      for (int row = 0; row < rows.size(); row++) {
+        if (Counts.sum(0, rows.weight(row), table) != 0) {
+          at = write(rows.strings(), row, rows.weight(row), at);
+        }
+      }
+      encoded.addWritten(at);
+    }
+    state.put(table, key, encoded);
+  }
+
+  Vector[] decode(BytesVector strings, int[] which, int count) {
+    Arrays.stream(columns).forEach(Vector::clear);
+    codec.decode(strings, which, count, columns);
+    return columns;
+  }
+
+  private void setThreshold(byte[] data, int start, int length) {
+    thresholdBytes.clear();
+    thresholdBytes.add(data, start, length);
+    Arrays.stream(threshold).forEach(Vector::clear);
+    codec.decode(thresholdBytes, threshold);
+  }
+
+  private int write(BytesVector strings, int row, long weight, int at) {
+    int start =
+        Varints.write(encoded.data, Varints.write(encoded.data, at, weight), strings.lengths[row]);
+    System.arraycopy(strings.data, strings.starts[row], encoded.data, start, strings.lengths[row]);
+    return start + strings.lengths[row];
+  }
+
+  private long addStoredRows(Tally into, int sign) {
+    long sum = 0;
+    int at = storedRowsAt;
+    while (at < storedEnd) {
+      long weight = Varints.read(stored.data, at);
+      int lengthAt = Varints.skip(stored.data, at);
+      int start = Varints.skip(stored.data, lengthAt);
+      at = start + (int) Varints.read(stored.data, lengthAt);
+      into.add(stored.data, start, at - start, sign * weight);
+      sum += weight;
+    }
+    return sum;
+  }
+}

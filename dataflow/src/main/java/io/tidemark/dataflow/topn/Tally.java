@@ -1,0 +1,85 @@
+package io.tidemark.dataflow.topn;
+
+import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.dataflow.bytes.KeyTable;
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Vector;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/** Adds up the weights of equal byte strings. */
+final class Tally {
+  static final int BATCH_ROWS = 1024;
+
+  private final KeyTable strings = new KeyTable();
+  private long[] weights = {};
+  private final int[] batchRows = new int[BATCH_ROWS];
+  private final long[] batchWeights = new long[BATCH_ROWS];
+
+  /** Turns some of the strings into columns. */
+  interface Decoder {
+    Vector[] decode(BytesVector strings, int[] rows, int count);
+  }
+
+  void clear() {
+    Arrays.fill(weights, 0, size(), 0);
+    strings.clear();
+  }
+
+  /** Counts the distinct strings, those whose weights have cancelled too. */
+  int size() {
+    return strings.size();
+  }
+
+  BytesVector strings() {
+    return strings.keys();
+  }
+
+  long weight(int number) {
+    return weights[number];
+  }
+
+  void add(BytesVector from, int row, long weight) {
+    add(from.data, from.starts[row], from.lengths[row], weight);
+  }
+
+  void add(byte[] data, int start, int length, long weight) {
+    int number = strings.intern(data, start, length);
+    if (number == weights.length) {
+      weights = Scratch.atLeast(weights, number + 1);
+    }
+    weights[number] += weight;
+  }
+
+  /** Sends the rows whose weight is not zero, in bounded batches. */
+  void emit(Decoder decoder, Consumer<Batch> output) {
+    int number = 0;
+    while (number < size()) {
+      int count = 0;
+      for (; number < size() && count < BATCH_ROWS; number++) {
+        batchRows[count] = number;
+        batchWeights[count] = weights[number];
+        count += weights[number] == 0 ? 0 : 1;
+      }
+      if (count > 0) {
+        output.accept(new Batch(decoder.decode(strings(), batchRows, count), count, batchWeights));
+      }
+    }
+  }
+
+  /** Adds the weights to the counts that a table holds for the strings. */
+  void applyTo(TableId table, ShardWriter state) {
+    BytesVector counts = new BytesVector();
+    state.get(table, strings(), counts);
+    BytesVector sums = new BytesVector();
+    sums.reserve(size());
+    for (int number = 0; number < size(); number++) {
+      Counts.append(sums, Counts.sum(Counts.read(counts, number), weights[number], table));
+    }
+    state.put(table, strings(), sums);
+  }
+}

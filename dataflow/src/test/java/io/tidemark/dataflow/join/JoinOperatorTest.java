@@ -1,0 +1,194 @@
+package io.tidemark.dataflow.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.dataflow.heap.HeapShard;
+import io.tidemark.expression.Functions;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Rel.JoinKind;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlType;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class JoinOperatorTest {
+  private static final RelationId VIEW = new RelationId(1000);
+
+  /** The key is a numeric, so that 1 and 1.0 must match and yet keep their forms. */
+  private static final List<SqlType> TYPES = List.of(SqlType.NUMERIC, SqlType.INTEGER);
+
+  private static final Expr LEFT_OVER_RIGHT_IS_POSITIVE =
+      Functions.call(
+          ">",
+          List.of(
+              Functions.call(
+                  "/",
+                  List.of(
+                      new Expr.ColumnRef(1, SqlType.INTEGER),
+                      new Expr.ColumnRef(3, SqlType.INTEGER))),
+              new Expr.Literal("0", SqlType.INTEGER)));
+
+  /** A join with its inputs and all that it has emitted. */
+  private static final class Run {
+    final Rel.Join join;
+    final HeapShard state = new HeapShard();
+    final TextRows left = new TextRows(TYPES);
+    final TextRows right = new TextRows(TYPES);
+    final TextRows failed =
+        new TextRows(List.of(SqlType.NUMERIC, SqlType.INTEGER, SqlType.NUMERIC, SqlType.INTEGER));
+    final TextRows output;
+    final JoinOperator operator;
+
+    Run(
+        JoinKind kind,
+        boolean nullsMatch,
+        boolean conditional,
+        boolean leftUnique,
+        boolean rightUnique) {
+      Rel scan = new Rel.Scan(VIEW, TYPES);
+      join =
+          new Rel.Join(
+              kind,
+              scan,
+              scan,
+              List.of(0),
+              List.of(0),
+              nullsMatch,
+              conditional ? LEFT_OVER_RIGHT_IS_POSITIVE : null);
+      output = new TextRows(join.types());
+      operator =
+          new JoinOperator(
+              join,
+              new TableId(VIEW, 0, !leftUnique),
+              new TableId(VIEW, 1, !rightUnique),
+              (pairs, row, _) -> failed.add(pairs, row));
+    }
+
+    void changeTo(List<List<String>> newLeft, List<List<String>> newRight, Random random) {
+      operator.process(
+          List.of(left.changeTo(newLeft, random), right.changeTo(newRight, random)),
+          state,
+          batch -> {
+            assertThat(batch.size()).isBetween(1, JoinOutput.BATCH_ROWS);
+            output.add(batch);
+          });
+      TextRows expected = new TextRows(join.types());
+      TextRows expectedFailures = new TextRows(List.of());
+      nestedLoops(expected, expectedFailures);
+      assertThat(output.counts()).as("%s", join).isEqualTo(expected.counts());
+      assertThat(failed.counts()).isEqualTo(expectedFailures.counts());
+    }
+
+    private void nestedLoops(TextRows rows, TextRows failures) {
+      List<String> nulls = Arrays.asList(null, null);
+      List<List<String>> rights = right.copies();
+      Set<List<String>> matchedRights = new HashSet<>();
+      for (List<String> l : left.copies()) {
+        List<List<String>> partners = rights.stream().filter(r -> matches(l, r, failures)).toList();
+        matchedRights.addAll(partners);
+        if (join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI) {
+          rows.add(l, partners.isEmpty() == (join.kind() == JoinKind.ANTI) ? 1 : 0);
+        } else {
+          partners.forEach(r -> rows.add(pair(l, r), 1));
+          rows.add(pair(l, nulls), (partners.isEmpty() && join.kind() != JoinKind.INNER) ? 1 : 0);
+        }
+      }
+      if (join.kind() == JoinKind.FULL) {
+        rights.stream()
+            .filter(r -> !matchedRights.contains(r))
+            .forEach(r -> rows.add(pair(nulls, r), 1));
+      }
+    }
+
+    private boolean matches(List<String> l, List<String> r, TextRows failures) {
+      if (!Objects.equals(keyOf(l), keyOf(r)) || (keyOf(l) == null && !join.nullsMatch())) {
+        return false;
+      }
+      if (join.condition() == null || l.get(1) == null || r.get(1) == null) {
+        return join.condition() == null;
+      }
+      if (r.get(1).equals("0")) {
+        failures.add(pair(l, r), 1);
+        return false;
+      }
+      return Integer.parseInt(l.get(1)) / Integer.parseInt(r.get(1)) > 0;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void followsRandomChangesAndLeavesNoState(JoinKind kind) {
+    for (int seed = 0; seed < 64; seed++) {
+      Random random = new Random(seed);
+      boolean leftUnique = (seed & 4) != 0;
+      boolean rightUnique = (seed & 8) != 0;
+      Run run = new Run(kind, (seed & 1) != 0, (seed & 2) != 0, leftUnique, rightUnique);
+      for (int epoch = 0; epoch < 25; epoch++) {
+        run.changeTo(
+            mutate(run.left, leftUnique, random), mutate(run.right, rightUnique, random), random);
+      }
+      run.changeTo(List.of(), List.of(), random);
+      assertThat(run.state.rowCount()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aKeyWithThousandsOfRowsIsJoinedInBoundedBatches(JoinKind kind) {
+    Random random = new Random(1);
+    List<List<String>> many =
+        IntStream.range(0, 2 * Page.CAPACITY).mapToObj(i -> List.of("7", "" + i)).toList();
+    List<List<String>> few =
+        List.of(List.of("7", "0"), List.of("7.0", "900"), List.of("7", "1500"));
+    Run run = new Run(kind, false, true, false, false);
+    run.changeTo(many, List.of(), random);
+    run.changeTo(many, few, random);
+    run.changeTo(few, few, random);
+    run.changeTo(few, many, random);
+    run.changeTo(List.of(), many, random);
+  }
+
+  @Test
+  void thousandsOfUniqueKeysAreMatchedAcrossPages() {
+    Random random = new Random(1);
+    List<List<String>> rows =
+        IntStream.range(0, Page.CAPACITY + 50).mapToObj(i -> List.of("" + i, "1")).toList();
+    Run run = new Run(JoinKind.FULL, false, false, true, true);
+    run.changeTo(rows, List.of(), random);
+    run.changeTo(rows, rows, random);
+    run.changeTo(List.of(), rows, random);
+  }
+
+  private static List<List<String>> mutate(TextRows current, boolean unique, Random random) {
+    List<List<String>> rows = current.copies();
+    rows.removeIf(_ -> random.nextInt(4) == 0);
+    for (int added = random.nextInt(5); added > 0; added--) {
+      List<String> row =
+          Arrays.asList(
+              TextRows.pick(random, "1", "1.0", "2", "3", "4"),
+              TextRows.pick(random, "0", "1", "2", "3"));
+      rows.removeIf(old -> unique && Objects.equals(keyOf(old), keyOf(row)));
+      rows.add(row);
+    }
+    return rows;
+  }
+
+  private static Double keyOf(List<String> row) {
+    return row.getFirst() == null ? null : Double.valueOf(row.getFirst());
+  }
+
+  private static List<String> pair(List<String> left, List<String> right) {
+    return Stream.concat(left.stream(), right.stream()).toList();
+  }
+}
