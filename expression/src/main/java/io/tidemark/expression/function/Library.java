@@ -21,7 +21,7 @@ public final class Library {
       Set.of(
           """
           age array_agg array_append array_cat array_position array_prepend array_remove clock_timestamp
-          convert_from convert_to date_bin decode encode format gen_random_uuid generate_series
+          convert_from convert_to decode encode format gen_random_uuid generate_series
           json_build_object jsonb_build_object justify_days justify_hours justify_interval make_interval
           make_time make_timestamp make_timestamptz nextval overlay pg_sleep quote_ident quote_literal random
           regexp_match regexp_matches regexp_replace regexp_split_to_array row_to_json string_agg
@@ -39,6 +39,12 @@ public final class Library {
     FloatArithmetic.register(REGISTRY);
     TimeArithmetic.register(REGISTRY);
     DateTrunc.register(REGISTRY);
+    Extract.register(REGISTRY);
+    TimeFunctions.register(REGISTRY);
+    MathFunctions.register(REGISTRY);
+    TextFunctions.register(REGISTRY);
+    Concatenation.register(REGISTRY);
+    Like.register(REGISTRY);
   }
 
   private Library() {}
@@ -56,7 +62,11 @@ public final class Library {
     if (best.size() != 1) {
       throw noMatch(name, arguments, !best.isEmpty());
     }
-    return best.getFirst();
+    Overload chosen = best.getFirst();
+    if (chosen.refusal() != null) {
+      throw SqlException.unsupported(chosen.refusal());
+    }
+    return chosen;
   }
 
   /** Returns the error for a call that fits no overload, or several. */

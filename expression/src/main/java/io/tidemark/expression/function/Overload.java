@@ -1,17 +1,40 @@
 package io.tidemark.expression.function;
 
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One implementation of a function.
  *
  * @param strict whether a NULL argument gives NULL, so that the kernel never sees one
+ * @param refusal what to name as unsupported if a call resolves to this overload
  */
 public record Overload(
-    List<SqlType> parameters, SqlType result, boolean strict, Supplier<Kernel> kernels) {
+    List<SqlType> parameters,
+    SqlType result,
+    boolean strict,
+    Supplier<Kernel> kernels,
+    @Nullable String refusal) {
+  Overload(List<SqlType> parameters, SqlType result, boolean strict, Supplier<Kernel> kernels) {
+    this(parameters, result, strict, kernels, null);
+  }
+
+  /** Returns an overload that PostgreSQL has. Without it, a call would resolve to another one. */
+  static Overload refused(String construct, List<SqlType> parameters) {
+    return new Overload(
+        parameters,
+        SqlType.UNKNOWN,
+        true,
+        () -> {
+          throw SqlException.unsupported(construct);
+        },
+        construct);
+  }
+
   /** Returns a strict overload whose kernel keeps no state. */
   static Overload of(List<SqlType> parameters, SqlType result, Kernel kernel) {
     return new Overload(parameters, result, true, () -> kernel);

@@ -1,0 +1,84 @@
+package io.tidemark.expression.function;
+
+import static io.tidemark.types.SqlType.BYTEA;
+import static io.tidemark.types.SqlType.TEXT;
+
+import io.tidemark.expression.CastContext;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.SqlType.Kind;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The operator {@code ||} and the functions {@code concat} and {@code concat_ws}. */
+final class Concatenation {
+  private Concatenation() {}
+
+  static void register(Registry registry) {
+    registry.addGeneric("||", Concatenation::operator);
+    registry.addGeneric(
+        "concat",
+        types ->
+            types.isEmpty()
+                ? null
+                : Overload.byRow(printable(types), TEXT, a -> join(types, a, 0, "")).seeingNulls());
+    registry.addGeneric(
+        "concat_ws",
+        types ->
+            (types.size() < 2 || !Coercions.allows(types.getFirst(), TEXT, CastContext.IMPLICIT))
+                ? null
+                : Overload.byRow(
+                        printable(types),
+                        TEXT,
+                        a -> a.isNull(0) ? null : join(types, a, 1, a.text(0)))
+                    .seeingNulls());
+  }
+
+  /** Text joins with any scalar, which is cast to text. */
+  private static @Nullable Overload operator(List<SqlType> types) {
+    if (types.stream().anyMatch(type -> type.kind() == Kind.ARRAY)) {
+      throw SqlException.unsupported("concatenating arrays");
+    }
+    boolean hasText =
+        types.stream().anyMatch(type -> Coercions.allows(type, TEXT, CastContext.IMPLICIT));
+    boolean onlyBytes =
+        types.contains(BYTEA)
+            && types.stream().allMatch(type -> Coercions.allows(type, BYTEA, CastContext.IMPLICIT));
+    SqlType type = onlyBytes ? BYTEA : TEXT;
+    return (types.size() == 2 && (hasText || onlyBytes))
+        ? Overload.of(List.of(type, type), type, Concatenation::append)
+        : null;
+  }
+
+  private static void append(Vector[] arguments, int[] rows, int count, Vector result) {
+    BytesVector a = (BytesVector) arguments[0];
+    BytesVector b = (BytesVector) arguments[1];
+    BytesVector joined = (BytesVector) result;
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      joined.reserveBytes(a.lengths[row] + b.lengths[row]);
+      System.arraycopy(a.data, a.starts[row], joined.data, joined.used, a.lengths[row]);
+      System.arraycopy(
+          b.data, b.starts[row], joined.data, joined.used + a.lengths[row], b.lengths[row]);
+      joined.take(row, a.lengths[row] + b.lengths[row]);
+    }
+  }
+
+  private static List<SqlType> printable(List<SqlType> types) {
+    return types.stream().map(type -> type.kind() == Kind.UNKNOWN ? TEXT : type).toList();
+  }
+
+  private static String join(
+      List<SqlType> types, Arguments arguments, int first, String separator) {
+    return IntStream.range(first, types.size())
+        .mapToObj(i -> TextFormat.format(types.get(i), arguments.vector(i), arguments.row()))
+        .filter(Objects::nonNull)
+        .collect(Collectors.joining(separator));
+  }
+}

@@ -1,0 +1,85 @@
+package io.tidemark.expression.function;
+
+import static io.tidemark.types.SqlType.DATE;
+import static io.tidemark.types.SqlType.DOUBLE;
+import static io.tidemark.types.SqlType.INTEGER;
+import static io.tidemark.types.SqlType.INTERVAL;
+import static io.tidemark.types.SqlType.TIMESTAMP;
+import static io.tidemark.types.SqlType.TIMESTAMPTZ;
+
+import io.tidemark.types.Decimals;
+import io.tidemark.types.Interval;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Timestamps;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.util.List;
+
+/** Functions that make dates and timestamps. */
+final class TimeFunctions {
+  /** PostgreSQL counts from 2000, which decides how a double's fraction rounds. */
+  private static final LocalDate ORIGIN = LocalDate.of(2000, 1, 1);
+
+  private TimeFunctions() {}
+
+  static void register(Registry registry) {
+    registry.add(
+        "make_date",
+        List.of(INTEGER, INTEGER, INTEGER),
+        DATE,
+        a -> date((int) a.integer(0), (int) a.integer(1), (int) a.integer(2)));
+    registry.add("to_timestamp", List.of(DOUBLE), TIMESTAMPTZ, a -> fromSeconds(a.real(0)));
+    registry.add(
+        "to_timestamp",
+        Overload.refused("to_timestamp with a format", List.of(SqlType.TEXT, SqlType.TEXT)));
+    for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
+      registry.add(
+          "date_bin",
+          List.of(INTERVAL, type, type),
+          type,
+          Arguments.longKernel(a -> bin(a.interval(0), a.integer(1), a.integer(2))));
+    }
+  }
+
+  private static long date(int year, int month, int day) {
+    try {
+      if (year == 0) {
+        throw new DateTimeException("there is no year 0");
+      }
+      return Timestamps.date(LocalDate.of(year < 0 ? year + 1 : year, month, day).toEpochDay());
+    } catch (DateTimeException outOfRange) {
+      throw Timestamps.outOfRange("date field value");
+    }
+  }
+
+  private static long fromSeconds(double seconds) {
+    if (Double.isInfinite(seconds)) {
+      throw SqlException.unsupported("an infinite timestamp");
+    }
+    if (Double.isNaN(seconds)) {
+      throw Timestamps.outOfRange("timestamp");
+    }
+    double sinceOrigin = seconds - (double) (ORIGIN.toEpochDay() * 86_400);
+    return Timestamps.timestamp(ORIGIN.toEpochDay(), (long) Math.rint(sinceOrigin * 1e6));
+  }
+
+  private static long bin(Interval stride, long timestamp, long origin) {
+    if (stride.months() != 0) {
+      throw SqlException.unsupported("date_bin with months or years");
+    }
+    long micros =
+        Decimals.add(Decimals.multiply(stride.days(), Timestamps.MICROS_PER_DAY), stride.micros());
+    long distance = Decimals.add(timestamp, -origin);
+    if (micros == Decimals.OVERFLOW || distance == Decimals.OVERFLOW) {
+      throw Timestamps.outOfRange("interval");
+    }
+    if (micros <= 0) {
+      throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "stride must be greater than zero");
+    }
+    return Timestamps.timestamp(
+        Timestamps.dayOf(timestamp),
+        Timestamps.microsOfDay(timestamp) - Math.floorMod(distance, micros));
+  }
+}
