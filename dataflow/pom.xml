@@ -28,5 +28,10 @@
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-storage</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-sql</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -8,10 +8,9 @@ import java.util.function.UnaryOperator;
 /**
  * Rows on their way from an origin, through a pipeline, to one input of a node.
  *
- * @param placement where the origin's rows are
- * @param retractable whether rows may have negative weights
+ * @param atOrigin the traits of the rows before the pipeline
  */
-public record Edge(Origin origin, Placement placement, boolean retractable, Pipeline pipeline) {
+public record Edge(Origin origin, Traits atOrigin, Pipeline pipeline) {
   /** Where an edge starts. */
   public sealed interface Origin {}
 
@@ -28,13 +27,23 @@ public record Edge(Origin origin, Placement placement, boolean retractable, Pipe
   public record Upstream(int node) implements Origin {}
 
   Edge with(UnaryOperator<Pipeline> change) {
-    return new Edge(origin, placement, retractable, change.apply(pipeline));
+    return new Edge(origin, atOrigin, change.apply(pipeline));
+  }
+
+  /** Returns the traits of the rows at the end. */
+  Traits traits() {
+    return atOrigin.after(pipeline);
   }
 
   /** Returns whether the rows already are where an input wants them. */
-  public boolean satisfies(Placement wanted) {
-    return wanted instanceof Placement.ByColumns(List<Integer> columns)
-        && placement.equals(
-            new Placement.ByColumns(columns.stream().map(pipeline::originOf).toList()));
+  boolean satisfies(Placement wanted) {
+    return switch (wanted) {
+      case Placement.ByColumns(List<Integer> columns) ->
+          atOrigin
+              .placement()
+              .equals(new Placement.ByColumns(columns.stream().map(pipeline::originOf).toList()));
+      case Placement.Scattered _ -> false;
+      case Placement.Unmoved _ -> true;
+    };
   }
 }

@@ -9,7 +9,16 @@ public record Input(List<Edge> edges, Placement placement) {
     return edges.getFirst().pipeline().types();
   }
 
-  public boolean retractable() {
-    return edges.stream().anyMatch(Edge::retractable);
+  /** Returns the traits of the rows once they have arrived. */
+  Traits traits() {
+    return new Traits(
+        placement,
+        edges.size() == 1 ? edges.getFirst().traits().uniqueKey() : null,
+        edges.stream().anyMatch(edge -> edge.atOrigin().retractable()));
+  }
+
+  /** Returns whether no row needs to move. */
+  boolean isInPlace() {
+    return edges.stream().allMatch(edge -> edge.satisfies(placement));
   }
 }

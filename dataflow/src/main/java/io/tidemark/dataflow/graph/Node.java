@@ -13,6 +13,8 @@ public sealed interface Node {
   sealed interface Unary extends Node {
     Input input();
 
+    TableId table();
+
     @Override
     default List<Input> inputs() {
       return List.of(input());
@@ -23,11 +25,14 @@ public sealed interface Node {
   record Grouping(Input input, AggregateSpec spec, TableId table, int firstSidePart)
       implements Unary {}
 
-  /** A join. */
-  record Joining(List<Input> inputs, Rel.Join join, int firstPart) implements Node {}
+  /** A join, with a table for each input. */
+  record Joining(List<Input> inputs, Rel.Join join, List<TableId> tables) implements Node {}
+
+  /** Lets through the rows of each shard that have a chance in a top-N over all shards. */
+  record Sifting(Input input, Rel.TopN topN, TableId table) implements Unary {}
 
   /** The top rows of each partition. */
-  record Ranking(Input input, Rel.TopN topN, int firstPart) implements Unary {}
+  record Ranking(Input input, Rel.TopN topN, TableId table) implements Unary {}
 
   /** Keeps a view's rows, each with its count, where no aggregate's table can serve. */
   record Storing(Input input, TableId table) implements Unary {}

@@ -3,6 +3,7 @@ package io.tidemark.dataflow.graph;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.dataflow.topn.CandidateFilter;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
@@ -19,9 +20,6 @@ import java.util.stream.IntStream;
  * choice made here shapes the view's tables, and so is part of the stored format.
  */
 final class ViewCompiler {
-  /** How many parts are set aside for a join or a top-N. */
-  private static final int OPERATOR_PARTS = 4;
-
   private final Relation.View view;
   private final ViewGraphs others;
   private final List<Node> nodes = new ArrayList<>();
@@ -48,31 +46,24 @@ final class ViewCompiler {
    */
   private ViewGraph storedIn(Node.Grouping grouping, Pipeline output) {
     List<Integer> keys = grouping.spec().keys();
-    int shardKeyLength = Math.min(1, keys.size());
-    Input input =
-        new Input(
-            grouping.input().edges(), new Placement.ByColumns(keys.subList(0, shardKeyLength)));
-    TableId table = new TableId(view.id(), ViewGraph.STORED_PART, keys.size() > 1);
-    nodes.set(
-        nodes.size() - 1,
-        new Node.Grouping(input, grouping.spec(), table, grouping.firstSidePart()));
-    return new ViewGraph(
-        view, List.copyOf(nodes), output, byFirstColumns(shardKeyLength).after(output), true);
+    Node.Grouping stored =
+        new Node.Grouping(
+            byFirstKey(grouping.input().edges(), keys),
+            grouping.spec(),
+            new TableId(view.id(), ViewGraph.STORED_PART, keys.size() > 1),
+            grouping.firstSidePart());
+    nodes.set(nodes.size() - 1, stored);
+    return new ViewGraph(view, List.copyOf(nodes), output, traitsOf(stored).after(output));
   }
 
   /** Stores the rows in the shards where they already are, if their columns tell which. */
   private ViewGraph storedApart(List<Edge> rows) {
-    Placement first = rows.getFirst().placement().after(rows.getFirst().pipeline());
-    Input input = new Input(rows, allSatisfy(rows, first) ? first : new Placement.Scattered());
-    TableId table =
-        new TableId(view.id(), ViewGraph.STORED_PART, !input.placement().shardColumns().isEmpty());
-    nodes.add(new Node.Storing(input, table));
+    Input inPlace = new Input(rows, rows.getFirst().traits().placement());
+    Input input = inPlace.isInPlace() ? inPlace : new Input(rows, new Placement.Scattered());
+    boolean ordered = !input.placement().shardColumns().isEmpty();
+    nodes.add(new Node.Storing(input, new TableId(view.id(), ViewGraph.STORED_PART, ordered)));
     return new ViewGraph(
-        view,
-        List.copyOf(nodes),
-        Pipeline.identity(input.types()),
-        input.placement(),
-        input.retractable());
+        view, List.copyOf(nodes), Pipeline.identity(input.types()), input.traits());
   }
 
   private List<Edge> edges(Rel rel) {
@@ -99,7 +90,10 @@ final class ViewCompiler {
 
   private static List<Edge> constants(Rel.Values values) {
     Edge once =
-        new Edge(new Edge.Once(), Placement.singleton(), false, Pipeline.identity(List.of()));
+        new Edge(
+            new Edge.Once(),
+            new Traits(Placement.singleton(), List.of(), false),
+            Pipeline.identity(List.of()));
     if (values.rows().isEmpty()) {
       List<Expr> nulls = values.types().stream().map(Exprs::nullOf).toList();
       return List.of(once.with(row -> row.filter(Exprs.nullOf(SqlType.BOOLEAN)).project(nulls)));
@@ -109,54 +103,84 @@ final class ViewCompiler {
 
   private Edge grouping(Rel.Aggregate aggregate) {
     List<Edge> rows = edges(aggregate.input());
-    List<Integer> keys = aggregate.keys();
-    boolean together =
-        !keys.isEmpty() && allSatisfy(rows, new Placement.ByColumns(keys.subList(0, 1)));
-    int shardKeyLength = together ? 1 : keys.size();
-    Input input = new Input(rows, new Placement.ByColumns(keys.subList(0, shardKeyLength)));
-    AggregateSpec spec = AggregateSpec.of(aggregate, input.retractable());
-    TableId table = new TableId(view.id(), takeParts(1), false);
-    Node node = new Node.Grouping(input, spec, table, takeParts(spec.sideTableCount()));
-    return add(node, aggregate, byFirstColumns(shardKeyLength), true);
+    Input inPlace = byFirstKey(rows, aggregate.keys());
+    Input input =
+        inPlace.isInPlace() ? inPlace : new Input(rows, new Placement.ByColumns(aggregate.keys()));
+    AggregateSpec spec = AggregateSpec.of(aggregate, input.traits().retractable());
+    Node.Grouping node = new Node.Grouping(input, spec, newTable(false), nextPart);
+    nextPart += spec.sideTableCount();
+    return add(node, aggregate.types(), traitsOf(node));
+  }
+
+  private static Input byFirstKey(List<Edge> rows, List<Integer> keys) {
+    return new Input(rows, new Placement.ByColumns(keys.stream().limit(1).toList()));
+  }
+
+  private static Traits traitsOf(Node.Grouping node) {
+    List<Integer> keys = IntStream.range(0, node.spec().keys().size()).boxed().toList();
+    int shardKeyLength = node.input().placement().shardColumns().size();
+    return new Traits(new Placement.ByColumns(keys.subList(0, shardKeyLength)), keys, true);
   }
 
   private Edge joining(Rel.Join join) {
     Input left = new Input(edges(join.left()), new Placement.ByColumns(join.leftKeys()));
     Input right = new Input(edges(join.right()), new Placement.ByColumns(join.rightKeys()));
-    // A full join's unmatched right rows have NULLs where the left keys would be.
-    boolean losesKeys = join.kind() == Rel.JoinKind.FULL && !join.leftKeys().isEmpty();
-    return add(
-        new Node.Joining(List.of(left, right), join, takeParts(OPERATOR_PARTS)),
-        join,
-        losesKeys ? new Placement.Scattered() : left.placement(),
-        join.kind() != Rel.JoinKind.INNER || left.retractable() || right.retractable());
+    boolean full = join.kind() == Rel.JoinKind.FULL;
+    boolean repeatsLeftRows =
+        !hasOneRowPerKey(right)
+            && (join.kind() == Rel.JoinKind.INNER || join.kind() == Rel.JoinKind.LEFT);
+    // A full join's unmatched right rows have NULLs where the left's keys would be.
+    Traits traits =
+        new Traits(
+            full && !join.leftKeys().isEmpty() ? new Placement.Scattered() : left.placement(),
+            full || repeatsLeftRows ? null : left.traits().uniqueKey(),
+            join.kind() != Rel.JoinKind.INNER
+                || left.traits().retractable()
+                || right.traits().retractable());
+    List<TableId> tables =
+        List.of(newTable(!hasOneRowPerKey(left)), newTable(!hasOneRowPerKey(right)));
+    return add(new Node.Joining(List.of(left, right), join, tables), join.types(), traits);
+  }
+
+  private static boolean hasOneRowPerKey(Input side) {
+    List<Integer> uniqueKey = side.traits().uniqueKey();
+    return uniqueKey != null && side.placement().shardColumns().containsAll(uniqueKey);
   }
 
   private Edge ranking(Rel.TopN topN) {
-    Input input = new Input(edges(topN.input()), new Placement.ByColumns(topN.partition()));
+    Input input = new Input(candidates(topN), new Placement.ByColumns(topN.partition()));
     return add(
-        new Node.Ranking(input, topN, takeParts(OPERATOR_PARTS)), topN, input.placement(), true);
+        new Node.Ranking(input, topN, newTable(true)),
+        topN.types(),
+        new Traits(input.placement(), input.traits().uniqueKey(), true));
   }
 
-  private Edge add(Node node, Rel rel, Placement placement, boolean retractable) {
+  /** Spares the singleton shard most rows, if they never go away or can be read again. */
+  private List<Edge> candidates(Rel.TopN topN) {
+    List<Edge> rows = edges(topN.input());
+    if (!CandidateFilter.suits(topN) || new Input(rows, Placement.singleton()).isInPlace()) {
+      return rows;
+    }
+    boolean stored = rows.size() == 1 && isStored(rows.getFirst().origin());
+    Input input = new Input(rows, stored ? new Placement.Unmoved() : new Placement.Scattered());
+    if (!stored && input.traits().retractable()) {
+      return rows;
+    }
+    Traits traits = new Traits(new Placement.Scattered(), input.traits().uniqueKey(), true);
+    return List.of(add(new Node.Sifting(input, topN, newTable(false)), input.types(), traits));
+  }
+
+  private boolean isStored(Edge.Origin origin) {
+    return origin instanceof Edge.Stored
+        || (origin instanceof Edge.Upstream(int node) && nodes.get(node) instanceof Node.Grouping);
+  }
+
+  private Edge add(Node node, List<SqlType> types, Traits traits) {
     nodes.add(node);
-    return new Edge(
-        new Edge.Upstream(nodes.size() - 1),
-        placement,
-        retractable,
-        Pipeline.identity(rel.types()));
+    return new Edge(new Edge.Upstream(nodes.size() - 1), traits, Pipeline.identity(types));
   }
 
-  private int takeParts(int count) {
-    nextPart += count;
-    return nextPart - count;
-  }
-
-  private static boolean allSatisfy(List<Edge> edges, Placement wanted) {
-    return edges.stream().allMatch(edge -> edge.satisfies(wanted));
-  }
-
-  private static Placement byFirstColumns(int count) {
-    return new Placement.ByColumns(IntStream.range(0, count).boxed().toList());
+  private TableId newTable(boolean ordered) {
+    return new TableId(view.id(), nextPart++, ordered);
   }
 }

@@ -8,15 +8,8 @@ import java.util.List;
  * One view as nodes, each after those that it reads. The last node's table is the view's.
  *
  * @param output turns the last node's rows into the view's, when they are read
- * @param placement where the view's rows are
- * @param retractable whether a row of the view can ever go away
  */
-public record ViewGraph(
-    Relation.View view,
-    List<Node> nodes,
-    Pipeline output,
-    Placement placement,
-    boolean retractable) {
+public record ViewGraph(Relation.View view, List<Node> nodes, Pipeline output, Traits traits) {
   /** The part of the table that holds a relation's own rows. */
   public static final int STORED_PART = 0;
 }

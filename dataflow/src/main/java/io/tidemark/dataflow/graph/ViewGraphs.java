@@ -6,6 +6,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Compiles the views of one catalog, each once. */
@@ -38,10 +39,14 @@ public final class ViewGraphs {
     return switch (relation) {
       case Relation.Source source ->
           new Edge(
-              new Edge.Events(id), new Placement.Scattered(), !source.primaryKey().isEmpty(), rows);
-      case Relation.Table _ -> new Edge(new Edge.Stored(id), Placement.singleton(), true, rows);
-      case Relation.View view ->
-          new Edge(new Edge.Stored(id), of(view).placement(), of(view).retractable(), rows);
+              new Edge.Events(id),
+              new Traits(new Placement.Scattered(), null, !source.primaryKey().isEmpty()),
+              rows);
+      case Relation.Table table -> {
+        List<Integer> key = table.primaryKey().isEmpty() ? null : table.primaryKey();
+        yield new Edge(new Edge.Stored(id), new Traits(Placement.singleton(), key, true), rows);
+      }
+      case Relation.View view -> new Edge(new Edge.Stored(id), of(view).traits(), rows);
       case Relation.Virtual _ ->
           throw SqlException.unsupported("a materialized view over " + relation.name());
     };

@@ -1,13 +1,19 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.plan.ViewError;
+import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Counts the rows whose errors cannot be kept under a key of their view. */
 final class ErrorLog {
@@ -29,6 +35,24 @@ final class ErrorLog {
           String example = old != null && keepsExample ? old.example() : shortened(row.get());
           return rows == 0 ? null : new ViewError(view, error.state(), message, example, rows);
         });
+  }
+
+  /** Returns a row as text, without the columns that nothing needed and so were left empty. */
+  static String describe(List<SqlType> types, Batch rows, int row) {
+    return describe(
+        types,
+        rows,
+        row,
+        IntStream.range(0, types.size())
+            .filter(column -> rows.column(column).size > row)
+            .toArray());
+  }
+
+  static String describe(List<SqlType> types, Batch rows, int row, int[] columns) {
+    return TextFormat.formatRow(
+        Arrays.stream(columns).mapToObj(types::get).toList(),
+        Arrays.stream(columns).mapToObj(rows::column).toArray(Vector[]::new),
+        row);
   }
 
   private static String shortened(String row) {

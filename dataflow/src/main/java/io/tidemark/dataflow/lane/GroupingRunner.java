@@ -5,10 +5,7 @@ import io.tidemark.dataflow.aggregate.GroupTable;
 import io.tidemark.dataflow.bytes.Slices;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Node;
-import io.tidemark.dataflow.layout.GroupReader;
 import io.tidemark.dataflow.layout.RowReader;
-import io.tidemark.dataflow.pipeline.Exprs;
-import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.BytesVector;
 import java.util.List;
@@ -20,12 +17,11 @@ final class GroupingRunner implements NodeRunner {
   private final RowReader reader;
   private final BytesVector before = new BytesVector();
 
-  /** Makes a runner that publishes its groups as they come out of a pipeline. */
-  GroupingRunner(Node.Grouping node, Pipeline output) {
+  /** Makes a runner that publishes its groups as this reader decodes them. */
+  GroupingRunner(Node.Grouping node, RowReader reader) {
     this.node = node;
     table = new GroupTable(node.spec());
-    // All columns, whoever listens: a row must fail when it is retracted as it did when it came.
-    reader = new GroupReader(node.spec(), output, Exprs.allColumns(output.outputs().size()));
+    this.reader = reader;
   }
 
   @Override

@@ -71,7 +71,7 @@ public final class Lane implements Dataflow {
   private void loadTablesAndConstants(ShardWriter state, Backfill backfill) {
     wiring.tables.forEach((table, audience) -> {
       if (audience.tuneIn(backfill, SINGLETON_SHARD, Phase.LOADING)) {
-        Loader.load(StoredLayout.of(catalog, table), state, audience);
+        StoredRows.of(StoredLayout.of(catalog, table)).load(state, audience);
       }
     });
     if (wiring.constants.tuneIn(backfill, SINGLETON_SHARD, Phase.LOADING)) {

@@ -6,9 +6,6 @@ import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
-import io.tidemark.types.Vector;
-import io.tidemark.types.text.TextFormat;
-import java.util.BitSet;
 
 /** Runs an edge: takes its origin's rows, and sends records to the node at its end. */
 abstract sealed class Sender permits RowSender, GroupSender {
@@ -42,10 +39,7 @@ abstract sealed class Sender permits RowSender, GroupSender {
   }
 
   private String describe(Batch rows, int row) {
-    BitSet read = pipeline.columnsRead();
-    return TextFormat.formatRow(
-        read.stream().mapToObj(pipeline.inputTypes()::get).toList(),
-        read.stream().mapToObj(rows::column).toArray(Vector[]::new),
-        row);
+    return ErrorLog.describe(
+        pipeline.inputTypes(), rows, row, pipeline.columnsRead().stream().toArray());
   }
 }

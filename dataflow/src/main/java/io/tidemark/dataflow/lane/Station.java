@@ -3,15 +3,10 @@ package io.tidemark.dataflow.lane;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.exchange.Inbox;
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.graph.Schedule;
-import io.tidemark.dataflow.layout.StoredLayout;
-import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.storage.ShardWriter;
-import io.tidemark.types.SqlException;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One node in one lane, with what comes before and after each of its runs. */
 final class Station {
@@ -19,24 +14,11 @@ final class Station {
   final Audience audience = new Audience();
 
   private final NodeRunner runner;
-  private final @Nullable StoredLayout layout;
   private final List<Combiner> directCombiners = new ArrayList<>();
 
-  Station(Schedule.Task task, ErrorLog errors) {
+  Station(Schedule.Task task, NodeRunner runner) {
     this.task = task;
-    layout = task.isStored() ? StoredLayout.of(task.graph()) : null;
-    runner =
-        switch (task.node()) {
-          case Node.Grouping node ->
-              new GroupingRunner(
-                  node,
-                  task.isStored()
-                      ? task.graph().output()
-                      : Pipeline.identity(node.spec().outputTypes()));
-          case Node.Storing node -> new StoringRunner(node);
-          case Node.Joining _ -> throw SqlException.unsupported("this join in a materialized view");
-          case Node.Ranking _ -> throw SqlException.unsupported("LIMIT in a materialized view");
-        };
+    this.runner = runner;
   }
 
   /** Registers a combiner that earlier nodes of the same run fill. */
@@ -50,14 +32,14 @@ final class Station {
     for (int input = 0; input < task.node().inputs().size(); input++) {
       inputs.add(inbox.take(task.firstChannel() + input));
     }
-    if (layout == null) {
-      audience.tuneIn(_ -> true);
-    } else {
+    if (task.isStored()) {
       audience.tuneIn(backfill, shard, Dataflow.Phase.LIVE);
+    } else {
+      audience.tuneIn(_ -> true);
     }
     runner.run(shard, inputs, state, audience);
-    if (layout != null && audience.tuneIn(backfill, shard, Dataflow.Phase.LOADING)) {
-      Loader.load(layout, state, audience);
+    if (task.isStored() && audience.tuneIn(backfill, shard, Dataflow.Phase.LOADING)) {
+      NodeRunners.rowsOf(task).load(state, audience);
     }
   }
 }

@@ -43,8 +43,9 @@ final class Wiring {
         IntStream.rangeClosed(Schedule.FIRST_SHARD_STAGE, schedule.lastStage())
             .mapToObj(stage -> new Outbox(stage, shardCount))
             .toList();
+    NodeRunners runners = new NodeRunners(schedule, errors);
     for (Schedule.Task task : schedule.tasks()) {
-      Station station = new Station(task, errors);
+      Station station = new Station(task, runners.of(task));
       stations.add(station);
       for (int input = 0; input < task.node().inputs().size(); input++) {
         connect(station, input, true);

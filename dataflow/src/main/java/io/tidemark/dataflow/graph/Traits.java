@@ -1,0 +1,29 @@
+package io.tidemark.dataflow.graph;
+
+import io.tidemark.dataflow.pipeline.Pipeline;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known about a stream of rows.
+ *
+ * @param uniqueKey columns in which no two rows are equal, or null if none are known
+ * @param retractable whether rows may have negative weights
+ */
+public record Traits(Placement placement, @Nullable List<Integer> uniqueKey, boolean retractable) {
+  /** Returns the traits of the rows once they have passed a pipeline. */
+  Traits after(Pipeline pipeline) {
+    List<Integer> shardKey = copies(placement.shardColumns(), pipeline);
+    return new Traits(
+        placement instanceof Placement.ByColumns && shardKey != null
+            ? new Placement.ByColumns(shardKey)
+            : new Placement.Scattered(),
+        uniqueKey == null ? null : copies(uniqueKey, pipeline),
+        retractable);
+  }
+
+  private static @Nullable List<Integer> copies(List<Integer> columns, Pipeline pipeline) {
+    List<Integer> copies = pipeline.copiesOf(columns);
+    return copies.size() == columns.size() ? copies : null;
+  }
+}

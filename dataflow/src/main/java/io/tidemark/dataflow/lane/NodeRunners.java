@@ -1,0 +1,71 @@
+package io.tidemark.dataflow.lane;
+
+import io.tidemark.dataflow.Operator;
+import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.graph.Placement;
+import io.tidemark.dataflow.graph.Schedule;
+import io.tidemark.dataflow.join.JoinOperator;
+import io.tidemark.dataflow.layout.GroupReader;
+import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.dataflow.pipeline.PipelineRunner;
+import io.tidemark.dataflow.topn.CandidateFilter;
+import io.tidemark.dataflow.topn.TopNOperator;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlType;
+import java.util.List;
+
+/** Makes the runner of each kind of node. */
+record NodeRunners(Schedule schedule, ErrorLog errors) {
+  NodeRunner of(Schedule.Task task) {
+    return switch (task.node()) {
+      case Node.Grouping node -> new GroupingRunner(node, rowsOf(task).reader());
+      case Node.Storing node -> new StoringRunner(node);
+      case Node.Joining node -> new OperatorRunner(node, join(task.view(), node));
+      case Node.Sifting node ->
+          new OperatorRunner(
+              node, new CandidateFilter(node.topN(), node.table(), rescan(task, node)));
+      case Node.Ranking node ->
+          new OperatorRunner(node, new TopNOperator(node.topN(), node.table()));
+    };
+  }
+
+  /**
+   * Returns the rows in the table of an aggregate or a view. They have all columns, whoever reads
+   * them, so that a row fails when it is retracted just as it did when it came.
+   */
+  static StoredRows rowsOf(Schedule.Task task) {
+    if (!task.isStored() && task.node() instanceof Node.Grouping node) {
+      List<SqlType> types = node.spec().outputTypes();
+      return new StoredRows(
+          node.table(),
+          new GroupReader(node.spec(), Pipeline.identity(types), Exprs.allColumns(types.size())));
+    }
+    return StoredRows.of(StoredLayout.of(task.graph()));
+  }
+
+  private Operator join(RelationId view, Node.Joining node) {
+    List<SqlType> pairTypes =
+        node.inputs().stream().flatMap(side -> side.types().stream()).toList();
+    return new JoinOperator(
+        node.join(),
+        node.tables().getFirst(),
+        node.tables().getLast(),
+        (pairs, row, error) ->
+            errors.add(
+                view, error, () -> ErrorLog.describe(pairTypes, pairs, row), pairs.weight(row)));
+  }
+
+  private CandidateFilter.Rescan rescan(Schedule.Task task, Node.Sifting node) {
+    if (!(node.input().placement() instanceof Placement.Unmoved)) {
+      return CandidateFilter.Rescan.NEVER;
+    }
+    Edge edge = node.input().edges().getFirst();
+    StoredRows stored = rowsOf(schedule.producer(task.view(), edge).orElseThrow());
+    // Rows that fail were counted when they came, so they are just left out.
+    PipelineRunner pipeline = new PipelineRunner(edge.pipeline());
+    return (state, rows) -> stored.scan(state, batch -> rows.accept(pipeline.run(batch)));
+  }
+}

@@ -1,0 +1,294 @@
+package io.tidemark.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.dataflow.heap.HeapShard;
+import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.ViewError;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A worker and a coordinator in miniature. It spreads work over lanes at random, loads a new view's
+ * shards over several epochs, and replays the sources' history to it meanwhile.
+ */
+final class Engine {
+  private static final int LANES = 3;
+
+  private record Events(RelationId source, List<List<String>> rows) {}
+
+  private record Cause(RelationId view, SqlState state, String message) {}
+
+  private final Random random;
+  private final List<HeapShard> shards;
+  private final List<Events> history = new ArrayList<>();
+  private final Map<RelationId, List<List<String>>> inputs = new HashMap<>();
+  private final List<Runnable> writes = new ArrayList<>();
+  private final List<Dataflow.Parcel> parcels = new ArrayList<>();
+  private final Map<Cause, Long> errors = new HashMap<>();
+
+  /** For each view, the epoch in which each shard is loaded. */
+  private final Map<RelationId, long[]> loads = new HashMap<>();
+
+  /** For each view, how much of the history it has got. */
+  private final Map<RelationId, Integer> replayed = new LinkedHashMap<>();
+
+  private Catalog catalog = Catalog.EMPTY;
+  private List<Dataflow> lanes = List.of();
+  private long epoch;
+  private long parcelBytes;
+
+  Engine(int shardCount, long seed) {
+    random = new Random(seed);
+    shards = Stream.generate(HeapShard::new).limit(shardCount).toList();
+    create("");
+  }
+
+  Catalog catalog() {
+    return catalog;
+  }
+
+  Relation relation(String name) {
+    return catalog.find(name).orElseThrow();
+  }
+
+  Engine create(String script) {
+    return adopt(Sql.create(catalog, script));
+  }
+
+  Engine drop(String name) {
+    List<Relation> kept = new ArrayList<>(catalog.userRelations());
+    kept.remove(relation(name));
+    replayed.remove(relation(name).id());
+    return adopt(new Catalog(catalog.version() + 1, catalog.nextId(), kept));
+  }
+
+  private Engine adopt(Catalog next) {
+    catalog = next;
+    DataflowPlan plan = DataflowPlan.of(catalog, shards.size());
+    lanes = Stream.generate(plan::newDataflow).limit(LANES).toList();
+    for (Relation.View view : catalog.views().toList()) {
+      replayed.putIfAbsent(view.id(), 0);
+      loads.computeIfAbsent(
+          view.id(), _ -> random.longs(shards.size(), epoch + 1, epoch + 4).toArray());
+    }
+    return this;
+  }
+
+  /** Adds rows to a source or a table in the next epoch. */
+  Engine insert(String name, String... rows) {
+    return change(relation(name), Arrays.stream(rows).map(Rows::parse).toList(), 1);
+  }
+
+  Engine delete(String name, String... rows) {
+    return change(relation(name), Arrays.stream(rows).map(Rows::parse).toList(), -1);
+  }
+
+  Engine change(Relation relation, List<List<String>> rows, int weight) {
+    List<List<String>> contents = contents(relation.id());
+    if (weight > 0) {
+      contents.addAll(rows);
+    } else {
+      rows.forEach(contents::remove);
+    }
+    if (relation instanceof Relation.Source) {
+      history.add(new Events(relation.id(), rows));
+      return this;
+    }
+    long[] weights = rows.stream().mapToLong(_ -> weight).toArray();
+    Batch changes = Rows.toBatch(relation.types(), rows, weights);
+    writes.add(() -> {
+      StoredLayout.of(catalog, relation.id()).newWriter().write(changes, shards.getFirst());
+      anyLane().tableChanged(relation.id(), changes, this::phase);
+    });
+    return this;
+  }
+
+  /** Returns all that a source or a table holds. */
+  List<List<String>> contents(RelationId relation) {
+    return inputs.computeIfAbsent(relation, _ -> new ArrayList<>());
+  }
+
+  /** Runs epochs until no view is building. */
+  Engine commit() {
+    do {
+      step();
+    } while (catalog.views().anyMatch(view -> !isBuilt(view.id())));
+    return this;
+  }
+
+  /** Returns whether a view and all before it, which it may read, have caught up. */
+  boolean isBuilt(RelationId view) {
+    return catalog
+        .views()
+        .filter(other -> other.id().compareTo(view) <= 0)
+        .allMatch(other -> isLoaded(other.id()) && replayed.get(other.id()) == history.size());
+  }
+
+  private boolean isLoaded(RelationId view) {
+    return Arrays.stream(loads.get(view)).allMatch(load -> load <= epoch);
+  }
+
+  /** Runs one epoch. */
+  void step() {
+    epoch++;
+    ingest();
+    writes.forEach(Runnable::run);
+    writes.clear();
+    Dataflow.EpochContext context = new Dataflow.EpochContext(epoch, this::phase);
+    for (int stage = 1; stage <= lanes.getFirst().lastStage(); stage++) {
+      lanes.forEach(this::flush);
+      for (int shard = 0; shard < shards.size(); shard++) {
+        anyLane().runStage(stage, shard, takeParcels(stage, shard), shards.get(shard), context);
+      }
+    }
+    lanes.forEach(this::flush);
+    assertThat(parcels).isEmpty();
+  }
+
+  private void ingest() {
+    Map<RelationId, Integer> before = new HashMap<>(replayed);
+    replayed.replaceAll(
+        (view, done) -> isLoaded(view) ? history.size() : (done + history.size()) / 2);
+    for (int i = Collections.min(before.values()); i < history.size(); i++) {
+      int position = i;
+      Events events = history.get(i);
+      Batch batch = Rows.toBatch(catalog.get(events.source()).types(), events.rows(), null);
+      Dataflow lane = anyLane();
+      BitSet read = lane.columnsRead(events.source());
+      IntStream.range(0, batch.columns().length)
+          .filter(c -> !read.get(c))
+          .forEach(c -> batch.column(c).clear());
+      lane.ingest(
+          events.source(),
+          batch,
+          view -> before.get(view) <= position && position < replayed.get(view));
+      if (random.nextInt(4) == 0) {
+        flush(lane);
+      }
+    }
+  }
+
+  private Dataflow.Phase phase(RelationId view, int shard) {
+    long load = loads.get(view)[shard];
+    if (epoch == load) {
+      return Dataflow.Phase.LOADING;
+    }
+    return epoch < load ? Dataflow.Phase.WAITING : Dataflow.Phase.LIVE;
+  }
+
+  private Dataflow anyLane() {
+    return lanes.get(random.nextInt(LANES));
+  }
+
+  private void flush(Dataflow lane) {
+    Dataflow.Output output = lane.flush();
+    assertThat(lane.pendingBytes()).isZero();
+    parcels.addAll(output.parcels());
+    output.parcels().forEach(parcel -> parcelBytes += parcel.rows().length);
+    for (ViewError error : output.errors()) {
+      errors.merge(
+          new Cause(error.view(), error.state(), error.message()), error.rows(), Long::sum);
+    }
+    errors.values().removeIf(rows -> rows == 0);
+  }
+
+  private List<byte[]> takeParcels(int stage, int shard) {
+    Predicate<Dataflow.Parcel> due = parcel -> parcel.stage() == stage && parcel.shard() == shard;
+    List<byte[]> taken =
+        new ArrayList<>(parcels.stream().filter(due).map(Dataflow.Parcel::rows).toList());
+    parcels.removeIf(due);
+    Collections.shuffle(taken, random);
+    return taken;
+  }
+
+  /** Reads a whole view or table, as sorted text. */
+  List<String> read(String name) {
+    return Rows.print(rows(relation(name)));
+  }
+
+  List<List<String>> rows(Relation relation) {
+    StoredLayout layout = StoredLayout.of(catalog, relation.id());
+    List<List<String>> rows = new ArrayList<>();
+    for (int shard = 0; shard < (layout.isSingleton() ? 1 : shards.size()); shard++) {
+      rows.addAll(scan(layout, shard, KeyRange.ALL));
+    }
+    return rows;
+  }
+
+  /** Reads the rows whose key starts with these values, from the one shard that has them. */
+  List<String> lookUp(String name, String... key) {
+    StoredLayout layout = StoredLayout.of(catalog, relation(name).id());
+    Vector[] columns = new Vector[key.length];
+    Arrays.setAll(
+        columns,
+        i -> TextFormat.parse(relation(name).types().get(layout.keyColumns().get(i)), key[i]));
+    BytesVector keys = new BytesVector();
+    int shard = layout.newKeyEncoder(key.length, shards.size()).encode(columns, 1, keys)[0];
+    if (!layout.hasWholeKey() || key.length < layout.keyColumns().size()) {
+      return Rows.print(scan(layout, shard, KeyRange.prefixed(keys.bytes(0))));
+    }
+    BytesVector values = new BytesVector();
+    shards.get(shard).get(layout.table(), keys, values);
+    return Rows.print(decode(layout, keys, values));
+  }
+
+  private List<List<String>> scan(StoredLayout layout, int shard, KeyRange range) {
+    BytesVector keys = new BytesVector();
+    BytesVector values = new BytesVector();
+    shards.get(shard).scan(layout.table(), range, null, Integer.MAX_VALUE, keys, values);
+    return decode(layout, keys, values);
+  }
+
+  private List<List<String>> decode(StoredLayout layout, BytesVector keys, BytesVector values) {
+    failOnErrors(layout.relation());
+    List<SqlType> types = layout.relation().types();
+    return Rows.of(types, layout.newDecoder(Exprs.allColumns(types.size())).decode(keys, values));
+  }
+
+  private void failOnErrors(Relation relation) {
+    errors.forEach((cause, rows) -> {
+      assertThat(rows).isPositive();
+      if (cause.view().equals(relation.id())) {
+        throw new SqlException(cause.state(), cause.message());
+      }
+    });
+    if (relation instanceof Relation.View view) {
+      view.reads().forEach(id -> failOnErrors(catalog.get(id)));
+    }
+  }
+
+  int storedRows() {
+    return shards.stream().mapToInt(HeapShard::rowCount).sum();
+  }
+
+  long parcelBytes() {
+    return parcelBytes;
+  }
+
+  int lastStage() {
+    return lanes.getFirst().lastStage();
+  }
+}

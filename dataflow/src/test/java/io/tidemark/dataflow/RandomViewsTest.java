@@ -1,0 +1,154 @@
+package io.tidemark.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.plan.Relation;
+import io.tidemark.types.SqlException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares views with a naive evaluation at every epoch, while their inputs change at random. */
+class RandomViewsTest {
+  private static final int EPOCHS = 14;
+
+  /** More than a table needs, which also keeps the naive joins quick. */
+  private static final int MAX_VIEW_ROWS = 150;
+
+  private final List<String> relations = new ArrayList<>(List.of("events", "keyed", "bag"));
+  private Random random;
+  private RandomQueries queries;
+  private Engine engine;
+  private int nextKey;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("tidemark.seeds", 100));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void viewsCreatedAtAnyTimeEqualTheirDefinitions(long seed) {
+    start(seed);
+    engine.create("CREATE MATERIALIZED VIEW doomed AS " + queries.query(2));
+    for (int epoch = 0; epoch < EPOCHS; epoch++) {
+      if (epoch < 8 && random.nextBoolean()) {
+        engine.create("CREATE MATERIALIZED VIEW v%d AS %s".formatted(epoch, queries.query(2)));
+        relations.add("v" + epoch);
+      }
+      if (epoch == 9) {
+        engine.drop("doomed");
+      }
+      changeInputs(4, 6);
+      engine.step();
+      for (Relation.View view : engine.catalog().views().toList()) {
+        if (engine.isBuilt(view.id()) && compareByValue(view) > MAX_VIEW_ROWS) {
+          return;
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k, count(DISTINCT v) c, sum(DISTINCT v) s, min(v), max(t), count(DISTINCT t) d FROM %s GROUP BY k",
+        "SELECT count(DISTINCT n), sum(DISTINCT n), min(n), max(n) FROM %s",
+        "SELECT v % 40 AS m, sum(n), avg(v), sum(v * 1e15::float8 / 7) f FROM %s GROUP BY 1",
+        "SELECT v % 9 AS m, sum(n * 10) FILTER (WHERE t = 'a'), max(v::float8) FROM %s GROUP BY 1",
+        "SELECT k, sum(100 / (v - 7)) FROM %s GROUP BY k",
+        "SELECT k, sum(100 / (v - 7)) FILTER (WHERE v <> 7) FROM %s GROUP BY k",
+        "SELECT 100 / (v - 7) AS q, count(*) FROM %s GROUP BY 1",
+        "SELECT k, 100 / (count(*) % 4) FROM %s GROUP BY k",
+        "SELECT max(q) FROM (SELECT k, 100 / (count(*) % 4) AS q FROM %s GROUP BY k) x",
+        "SELECT t FROM %s WHERE 100 / (v - 7) > 0",
+        "SELECT v, sum(n) AS total FROM %s GROUP BY v ORDER BY total DESC, v LIMIT 3"
+      })
+  void largeGroupsGiveTheSameTextAndTheSameErrors(String query) {
+    for (String input : List.of("events", "bag")) {
+      start(query.hashCode());
+      engine.create("CREATE MATERIALIZED VIEW v AS " + query.replace("%s", input));
+      engine.create("CREATE MATERIALIZED VIEW downstream AS SELECT DISTINCT * FROM v").commit();
+      for (int epoch = 0; epoch < 2 * EPOCHS; epoch++) {
+        changeInputs(epoch < EPOCHS ? 120 : 0, epoch < EPOCHS ? 30 : 120);
+        engine.commit();
+        compareByText("v");
+        compareByText("downstream");
+      }
+    }
+  }
+
+  private void start(long seed) {
+    random = new Random(seed * 7919);
+    queries = new RandomQueries(random, relations);
+    engine =
+        new Engine(1 + random.nextInt(5), seed)
+            .create(Sql.source("events", RandomQueries.COLUMNS))
+            .create("CREATE TABLE keyed (%s, PRIMARY KEY (k))".formatted(RandomQueries.COLUMNS))
+            .create("CREATE TABLE bag (%s)".formatted(RandomQueries.COLUMNS));
+  }
+
+  private void changeInputs(int maxInserts, int maxDeletes) {
+    for (String name : List.of("events", "bag")) {
+      List<List<String>> rows =
+          Stream.generate(() -> queries.row(queries.orNull(Integer.toString(random.nextInt(4)))))
+              .limit(random.nextInt(maxInserts + 1))
+              .toList();
+      engine.change(engine.relation(name), rows, 1);
+    }
+    deleteSome("bag", random.nextInt(maxDeletes) / 2);
+    List<List<String>> updated = new ArrayList<>(List.of(queries.row(Integer.toString(nextKey++))));
+    deleteSome("keyed", 3).stream()
+        .skip(random.nextInt(2))
+        .forEach(row -> updated.add(queries.row(row.getFirst())));
+    engine.change(engine.relation("keyed"), updated, 1);
+  }
+
+  private List<List<String>> deleteSome(String name, int count) {
+    List<List<String>> rows = new ArrayList<>(engine.contents(engine.relation(name).id()));
+    Collections.shuffle(rows, random);
+    List<List<String>> deleted = rows.subList(0, Math.min(count, rows.size()));
+    engine.change(engine.relation(name), deleted, -1);
+    return deleted;
+  }
+
+  /** Which of 1.0 and 1.00 stands for both is left open by SQL, so scales are ignored here. */
+  private int compareByValue(Relation.View view) {
+    List<List<String>> expected;
+    try {
+      expected = new NaiveRel(engine).rows(view.plan());
+    } catch (SqlException _) {
+      // The view may have got by without the failing value.
+      return 0;
+    }
+    assertThat(withoutScales(engine.rows(view))).as(view.sql()).isEqualTo(withoutScales(expected));
+    return expected.size();
+  }
+
+  private static List<String> withoutScales(List<List<String>> rows) {
+    return Rows.print(rows).stream()
+        .map(row -> row.replaceAll("(\\.\\d*[1-9])0+,|\\.0+,", "$1,"))
+        .sorted()
+        .toList();
+  }
+
+  private void compareByText(String name) {
+    List<String> expected;
+    try {
+      expected =
+          Rows.print(new NaiveRel(engine).rows(((Relation.View) engine.relation(name)).plan()));
+    } catch (SqlException error) {
+      assertThatThrownBy(() -> engine.read(name))
+          .isInstanceOf(SqlException.class)
+          .hasMessageContaining(error.getMessage());
+      return;
+    }
+    assertThat(engine.read(name)).isEqualTo(expected);
+  }
+}

@@ -1,0 +1,49 @@
+package io.tidemark.dataflow;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.sql.ParsedStatement;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds catalogs from SQL, as a coordinator would. */
+final class Sql {
+  private Sql() {}
+
+  static Catalog create(Catalog catalog, String script) {
+    Catalog current = catalog;
+    for (ParsedStatement statement : ParsedStatement.parseAll(script)) {
+      Statement.Create create = (Statement.Create) statement.bind(current, List.of()).statement();
+      List<Relation> relations = new ArrayList<>(current.userRelations());
+      relations.add(withId(create.relation(), new RelationId(current.nextId())));
+      current = new Catalog(current.version() + 1, current.nextId() + 1, relations);
+    }
+    return current;
+  }
+
+  static Rel plan(Catalog catalog, String query) {
+    return ((Statement.Query)
+            ParsedStatement.parseAll(query).getFirst().bind(catalog, List.of()).statement())
+        .plan();
+  }
+
+  static String source(String name, String columns) {
+    return "CREATE SOURCE %s (%s) WITH (connector = 'kafka', brokers = 'localhost:9092', topic = 't', format = 'json');"
+        .formatted(name, columns);
+  }
+
+  private static Relation withId(Relation relation, RelationId id) {
+    return switch (relation) {
+      case Relation.Source s ->
+          new Relation.Source(id, s.name(), s.columns(), s.primaryKey(), s.options(), false);
+      case Relation.Table t ->
+          new Relation.Table(id, t.name(), t.columns(), t.primaryKey(), t.notNull());
+      case Relation.View v ->
+          new Relation.View(id, v.name(), v.columns(), v.sql(), v.plan(), v.options(), false);
+      case Relation.Virtual v -> v;
+    };
+  }
+}

@@ -1,0 +1,166 @@
+package io.tidemark.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ViewsTest {
+  private final Engine engine =
+      new Engine(8, 1)
+          .create(Sql.source("sales", "shop bigint, day bigint, amount numeric, note text"))
+          .create("CREATE TABLE t (k bigint, n numeric, f double precision)");
+
+  private void view(String name, String query) {
+    engine.create("CREATE MATERIALIZED VIEW %s AS %s".formatted(name, query));
+  }
+
+  @Test
+  void anAggregateWithoutKeysHasOneRowEvenForNoInput() {
+    view("v", "SELECT count(*), sum(n) FROM t");
+    assertThat(engine.commit().read("v")).containsExactly("0,NULL");
+    assertThat(engine.insert("t", "1,2,3").commit().read("v")).containsExactly("1,2");
+    assertThat(engine.delete("t", "1,2,3").commit().read("v")).containsExactly("0,NULL");
+  }
+
+  @Test
+  void equalKeysMeetAndShowAsOneOfTheirRows() {
+    view("v", "SELECT n, f, count(*) FROM t GROUP BY n, f");
+    engine.insert("t", "1,1.0,0", "2,1.00,-0").commit();
+    assertThat(engine.read("v")).singleElement().asString().matches("1\\.00?,-?0,2");
+    assertThat(engine.delete("t", "1,1.0,0").commit().read("v")).containsExactly("1.00,-0,1");
+    assertThat(engine.lookUp("v", "1", "0")).containsExactly("1.00,-0,1");
+  }
+
+  @Test
+  void aRetractedTermLeavesNoTraceInASum() {
+    view("v", "SELECT sum(n) AS n, sum(f) AS f FROM t");
+    engine.insert("t", "1,1.5,0.1", "2,0.001,1e100", "3,1e30,NaN").commit();
+    assertThat(engine.read("v")).containsExactly("1000000000000000000000000000001.501,NaN");
+    engine.delete("t", "2,0.001,1e100", "3,1e30,NaN").commit();
+    assertThat(engine.read("v")).containsExactly("1.5,0.1");
+  }
+
+  @Test
+  void extremesAndSumsHoldAtTheEndsOfBigint() {
+    view("v", "SELECT shop, min(day), max(day), sum(day) FROM sales GROUP BY shop");
+    String least = "1," + Long.MIN_VALUE + ",0,";
+    String most = "2," + Long.MAX_VALUE + ",0,";
+    engine.insert("sales", least, least, most).commit().insert("sales", most).commit();
+    assertThat(engine.read("v"))
+        .containsExactly(
+            "1,%1$d,%1$d,-18446744073709551616".formatted(Long.MIN_VALUE),
+            "2,%1$d,%1$d,18446744073709551614".formatted(Long.MAX_VALUE));
+  }
+
+  @Test
+  void retractingEverythingFreesAllState() {
+    view("v", "SELECT n, min(k), count(DISTINCT f), sum(1 / (k % 50)) FROM t GROUP BY n");
+    String[] rows =
+        IntStream.range(0, 500)
+            .mapToObj(i -> "%d,%d,%d".formatted(i, i % 2, i))
+            .toArray(String[]::new);
+    // The table, two groups, and two side tables that lack the ten rows that fail.
+    assertThat(engine.insert("t", rows).commit().storedRows()).isEqualTo(500 + 2 + 2 * 490);
+    assertThat(engine.delete("t", rows).commit().storedRows()).isZero();
+  }
+
+  @Test
+  void anErrorFailsOnlyItsOwnKeyAndOnlyWhileItsRowExists() {
+    view("v", "SELECT k, sum(10 / n) FROM t GROUP BY k");
+    view("downstream", "SELECT count(*) FROM v WHERE sum > 0");
+    engine.insert("t", "1,5,0", "2,0,0", "2,5,0").commit();
+    assertThat(engine.lookUp("v", "1")).containsExactly("1,2.0000000000000000");
+    assertThatThrownBy(() -> engine.lookUp("v", "2"))
+        .hasMessage("division by zero in materialized view \"v\", row (2)");
+    assertThatThrownBy(() -> engine.read("downstream")).hasMessage("division by zero");
+
+    assertThat(engine.delete("t", "2,0,0").commit().read("downstream")).containsExactly("2");
+  }
+
+  @Test
+  void aFailingJoinConditionFailsTheViewWhileThePairExists() {
+    view("v", "SELECT k FROM t JOIN sales ON k = shop AND amount / n > 1");
+    engine.insert("sales", "1,1,5,").insert("t", "1,0,0", "1,2,0").commit();
+    assertThatThrownBy(() -> engine.read("v")).hasMessage("division by zero");
+    assertThat(engine.delete("t", "1,0,0").commit().read("v")).containsExactly("1");
+  }
+
+  @Test
+  void groupsWithTheSameFirstKeyAreFoundByPrefix() {
+    view("v", "SELECT sum(amount), day, shop FROM sales GROUP BY shop, day HAVING count(*) < 3");
+    engine.insert("sales", "7,1,5,", "7,2,6,", "7,2,1,", "8,1,9,", "7,3,1,", "7,3,1,", "7,3,1,");
+    assertThat(engine.commit().lookUp("v", "7")).containsExactly("5,1,7", "7,2,7");
+    assertThat(engine.lookUp("v", "7", "3")).isEmpty();
+  }
+
+  @Test
+  void aViewThatKeepsItsInputsKeyNeedsNoFurtherStage() {
+    view("daily", "SELECT shop, day, sum(amount) AS amount FROM sales GROUP BY shop, day");
+    view("best", "SELECT shop, max(amount) AS amount FROM daily GROUP BY shop");
+    view("good", "SELECT amount, shop FROM best WHERE amount > 5");
+    engine.insert("sales", "7,1,5,", "7,2,6,", "8,1,2,").commit();
+    assertThat(engine.lastStage()).isEqualTo(1);
+    assertThat(engine.lookUp("good", "7")).containsExactly("6,7");
+  }
+
+  @Test
+  void aJoinOfAggregatesStoresOneRowForEachKeyAndMatchesNoNulls() {
+    view(
+        "v",
+        """
+        SELECT a.shop, a.rows, b.total
+        FROM (SELECT shop, count(*) AS rows FROM sales GROUP BY shop) a
+        LEFT JOIN (SELECT day, sum(amount) AS total FROM sales GROUP BY day) b ON a.shop = b.day\
+        """);
+    engine.insert("sales", "1,1,5,", "2,1,6,", "NULL,NULL,7,").commit();
+    assertThat(engine.read("v")).containsExactly("1,1,11", "2,1,NULL", "NULL,1,NULL");
+    assertThat(engine.storedRows()).isEqualTo(3);
+  }
+
+  @Test
+  void aHotKeyIsCombinedBeforeTheExchange() {
+    view("v", "SELECT shop, count(*) FROM sales GROUP BY shop");
+    engine.insert("sales", Collections.nCopies(10_000, "1,1,1,").toArray(String[]::new)).commit();
+    assertThat(engine.read("v")).containsExactly("1,10000");
+    assertThat(engine.parcelBytes()).isLessThan(20);
+  }
+
+  @Test
+  void keysThatNeverRepeatAreStillRightOnceCombiningIsBypassed() {
+    view("v", "SELECT shop, count(DISTINCT day) AS days FROM sales GROUP BY shop");
+    view("total", "SELECT count(*), sum(days) FROM v");
+    for (int batch = 0; batch < 12; batch++) {
+      int day = batch % 2;
+      engine.insert(
+          "sales",
+          IntStream.range(0, 5000).mapToObj(i -> i + "," + day + ",1,").toArray(String[]::new));
+    }
+    engine.insert("sales", "1,2,1,", "1,2,1,");
+    assertThat(engine.commit().read("total")).containsExactly("5000,10001");
+  }
+
+  @Test
+  void rejectedEventsAreKeptFromTheStart() {
+    engine.insert("tidemark.rejections", "sales,0,12,not JSON,oops").commit();
+    assertThat(engine.read("tidemark.rejected_events")).containsExactly("sales,0,12,not JSON,oops");
+  }
+
+  @Test
+  void onlyTheColumnsThatViewsUseAreRead() {
+    view("v", "SELECT shop, count(*) FROM sales WHERE note <> '' GROUP BY shop");
+    BitSet read = DataflowPlan.of(engine.catalog(), 8).columnsRead(engine.relation("sales").id());
+    assertThat(read.stream()).containsExactly(0, 3);
+  }
+
+  @Test
+  void aTableWithAPrimaryKeyKeepsTheExactFormOfItsKey() {
+    engine.create("CREATE TABLE prices (name text, price numeric PRIMARY KEY)");
+    engine.insert("prices", "lamp,1.50").commit();
+    engine.delete("prices", "lamp,1.50").insert("prices", "desk,1.500").commit();
+    assertThat(engine.lookUp("prices", "1.5")).containsExactly("desk,1.500");
+  }
+}
