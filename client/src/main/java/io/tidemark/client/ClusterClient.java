@@ -3,6 +3,8 @@ package io.tidemark.client;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.DataflowPlan;
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.Command;
@@ -147,6 +149,7 @@ public final class ClusterClient implements Cluster {
   public CompletableFuture<Void> execute(Statement.Ddl ddl) {
     // A gateway that is cut off says so before it sends anything, while the outcome is still known.
     return confirmed()
+        .thenAccept(snapshot -> checkCompiles(ddl, snapshot))
         .thenCompose(_ -> command(new Command.Define(ddl), Long.class, OUTCOME_UNKNOWN))
         .thenCompose(version ->
             visibility.await(snapshot -> snapshot.catalog().version() >= version, OUTCOME_UNKNOWN));
@@ -234,6 +237,13 @@ public final class ClusterClient implements Cluster {
             onSilence,
             result));
     return result.thenApply(bytes -> Codec.decode(bytes, resultType));
+  }
+
+  /** Refuses a view that workers could not run, before it reaches the catalog. */
+  private static void checkCompiles(Statement.Ddl ddl, Snapshot snapshot) {
+    if (ddl instanceof Statement.Create create && create.relation() instanceof Relation.View view) {
+      DataflowPlan.of(snapshot.catalog().adding(view), snapshot.shardCount()).newDataflow();
+    }
   }
 
   private void sendWrite(RequestId id, byte[] request) {

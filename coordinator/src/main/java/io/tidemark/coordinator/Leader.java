@@ -87,6 +87,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     author = platform.newRandom().nextLong();
     startedNanos = clock.nanos();
     checkedNanos = startedNanos - CHECK_NANOS;
+    grownNanos = startedNanos;
+    placedNanos = startedNanos;
     proposed = state.history().latest().stamp();
     proposedPlacement = state.placement().version();
     gateways.inherit(state.history());

@@ -9,7 +9,7 @@ import io.tidemark.storage.Shard;
 import io.tidemark.types.NodeId;
 import io.tidemark.worker.copies.Copies;
 import io.tidemark.worker.copies.Transfers;
-import io.tidemark.worker.epochs.Pipeline;
+import io.tidemark.worker.epochs.EpochPipeline;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ final class Generation {
   private final Transfers transfers;
   private Placement placement;
   private @Nullable Copies copies;
-  private @Nullable Pipeline pipeline;
+  private @Nullable EpochPipeline pipeline;
 
   Generation(
       WorkerContext context, Placement placement, ShardRequests requests, Transfers transfers) {
@@ -153,7 +153,7 @@ final class Generation {
               .filter(shard -> placement.shards().get(shard).leader().equals(context.self()))
               .allMatch(shard -> context.shard(shard).head().equals(placement.base()));
       if (holdsBase) {
-        pipeline = new Pipeline(context, placement, requests, started::sealed);
+        pipeline = new EpochPipeline(context, placement, requests, started::sealed);
       } else {
         onBaseMissing.run();
       }

@@ -16,11 +16,16 @@ import java.util.function.Consumer;
 public final class Tenure {
   private final Loop control;
   private final Consumer<StorageFailure> onFailure;
+  private final Consumer<RuntimeException> onDataflowFailure;
   private volatile boolean ended;
 
-  Tenure(Loop control, Consumer<StorageFailure> onFailure) {
+  Tenure(
+      Loop control,
+      Consumer<StorageFailure> onFailure,
+      Consumer<RuntimeException> onDataflowFailure) {
     this.control = control;
     this.onFailure = onFailure;
+    this.onDataflowFailure = onDataflowFailure;
   }
 
   public boolean hasEnded() {
@@ -34,6 +39,23 @@ public final class Tenure {
 
   public void runLater(Loop loop, Duration delay, Runnable task) {
     loop.schedule(delay, guarded(task));
+  }
+
+  /**
+   * Wraps a task that runs users' views. A bug in one ends the generation and not the process, so
+   * that reads go on and the view can be dropped.
+   */
+  public Runnable contained(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (StorageFailure e) {
+        throw e;
+      } catch (RuntimeException e) {
+        ended = true;
+        control.execute(() -> onDataflowFailure.accept(e));
+      }
+    };
   }
 
   /** Runs a task on the worker's control loop. */

@@ -48,6 +48,8 @@ public final class Worker {
   private static final Duration HEARTBEAT = Duration.ofMillis(50);
   private static final Duration REOPEN_AFTER = Duration.ofSeconds(3);
 
+  private static final Duration RETRY_DATAFLOW_AFTER = Duration.ofSeconds(1);
+
   private final Platform platform;
   private final Network network;
   private final Settings settings;
@@ -183,7 +185,7 @@ public final class Worker {
             platform.clock(),
             open,
             lanes,
-            new Tenure(control, this::fail),
+            new Tenure(control, this::fail, this::abandonGeneration),
             this::sendStatus);
     Generation entering =
         new Generation(context, next, requests, new Transfers(context, copyLoop, copyRandom));
@@ -260,6 +262,12 @@ public final class Worker {
             durable,
             current == null ? ToCoordinator.Work.idle(0, List.of()) : current.work());
     settings.coordinators().forEach(node -> network.send(node, Channel.COORDINATOR, status));
+  }
+
+  private void abandonGeneration(RuntimeException cause) {
+    LOG.error("The dataflow failed, so uncommitted epochs will roll back", cause);
+    // The pause keeps a failure that recurs from filling the log.
+    control.schedule(RETRY_DATAFLOW_AFTER, this::renewIncarnation);
   }
 
   private void renewIncarnation() {

@@ -103,6 +103,7 @@ public final class EpochDriver {
     proposed = state.history().latest();
     timeMicros = proposed.timeMicros();
     proposedNanos = clock.nanos();
+    resentNanos = proposedNanos;
   }
 
   /** Returns the latest epoch whose commit is in the log or on its way there. */

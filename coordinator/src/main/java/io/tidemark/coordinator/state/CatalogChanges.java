@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** Applies DDL to a catalog, with PostgreSQL's rules and errors. */
 final class CatalogChanges {
@@ -27,7 +26,16 @@ final class CatalogChanges {
   }
 
   static Catalog publish(Catalog catalog, Relation.View view) {
-    return replace(catalog, copy(view, view.id(), false));
+    return replace(
+        catalog,
+        new Relation.View(
+            view.id(),
+            view.name(),
+            view.columns(),
+            view.sql(),
+            view.plan(),
+            view.options(),
+            false));
   }
 
   static Catalog remove(Catalog catalog, Set<RelationId> ids) {
@@ -54,27 +62,7 @@ final class CatalogChanges {
       throw new SqlException(
           SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(relation.name()));
     }
-    RelationId id = new RelationId(catalog.nextId());
-    Relation added =
-        switch (relation) {
-          case Relation.Source source -> copy(source, id, false);
-          case Relation.Table table ->
-              new Relation.Table(
-                  id, table.name(), table.columns(), table.primaryKey(), table.notNull());
-          case Relation.View view -> {
-            if (view.reads().stream().anyMatch(input -> catalog.find(input).isEmpty())) {
-              throw new SqlException(
-                  SqlState.UNDEFINED_TABLE,
-                  "a relation that \"%s\" reads was dropped meanwhile".formatted(view.name()));
-            }
-            yield copy(view, id, true);
-          }
-          case Relation.Virtual _ -> throw SqlException.unsupported("creating a system table");
-        };
-    return new Catalog(
-        catalog.version() + 1,
-        id.value() + 1,
-        Stream.concat(catalog.userRelations().stream(), Stream.of(added)).toList());
+    return catalog.adding(relation);
   }
 
   private static Catalog drop(Catalog catalog, Statement.Drop drop) {
@@ -103,7 +91,15 @@ final class CatalogChanges {
   private static Catalog pause(Catalog catalog, Statement.PauseSource pause) {
     Relation.Source source =
         (Relation.Source) require(catalog, pause.name(), Statement.ObjectKind.SOURCE);
-    return replace(catalog, copy(source, source.id(), pause.paused()));
+    return replace(
+        catalog,
+        new Relation.Source(
+            source.id(),
+            source.name(),
+            source.columns(),
+            source.primaryKey(),
+            source.options(),
+            pause.paused()));
   }
 
   private static Relation require(Catalog catalog, String name, Statement.ObjectKind kind) {
@@ -137,15 +133,5 @@ final class CatalogChanges {
         catalog.userRelations().stream()
             .map(old -> old.id().equals(changed.id()) ? changed : old)
             .toList());
-  }
-
-  private static Relation.Source copy(Relation.Source source, RelationId id, boolean paused) {
-    return new Relation.Source(
-        id, source.name(), source.columns(), source.primaryKey(), source.options(), paused);
-  }
-
-  private static Relation.View copy(Relation.View view, RelationId id, boolean building) {
-    return new Relation.View(
-        id, view.name(), view.columns(), view.sql(), view.plan(), view.options(), building);
   }
 }

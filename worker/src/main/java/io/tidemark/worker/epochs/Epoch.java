@@ -15,19 +15,20 @@ final class Epoch {
   final List<EpochResult.Reading> readings = new ArrayList<>();
   final List<ViewError> errors = new ArrayList<>();
   int mostEvents;
-  int lanesReading;
+
   long timeMicros;
 
   /** The stage that is running, or else the last one that this node finished. */
   int stage;
 
-  boolean running = true;
+  /** How many lanes have yet to finish that stage. */
+  int lanesBusy;
 
   Epoch(EpochPlan plan, Program program, Outbox sourceOutput, int lanes) {
     this.plan = plan;
     this.program = program;
     this.sourceOutput = sourceOutput;
-    this.lanesReading = lanes;
+    this.lanesBusy = lanes;
   }
 
   Stamp stamp() {

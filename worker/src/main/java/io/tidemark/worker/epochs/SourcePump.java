@@ -47,36 +47,35 @@ final class SourcePump {
     this.lane = context.lanes().get(share.lane());
     this.share = share;
     this.listener = listener;
+    this.refreshedNanos = context.clock().nanos() - BACKLOG_REFRESH_NANOS;
   }
 
   /** Ends the open epoch, if there is one, and goes on with the next. */
   void turn(Epoch next) {
-    context
-        .tenure()
-        .run(
-            lane.loop(),
-            () -> {
-              Epoch closing = open;
-              if (closing == null) {
-                context.tenure().run(lane.loop(), this::step);
-              } else {
-                Dataflow.Output output = closing.program.forSources(share.lane()).flush();
-                List<EpochResult.Reading> readings = lane.intake().readings();
-                int read = events;
-                context
-                    .tenure()
-                    .report(() -> listener.reachedBarrier(closing, output, readings, read));
-              }
-              open = next;
-              events = 0;
-              lane.intake()
-                  .open(next.plan, next.program.catalog(), next.program.plan()::columnsRead, share);
-            });
+    runOnLane(() -> {
+      Epoch closing = open;
+      if (closing == null) {
+        runOnLane(this::step);
+      } else {
+        Dataflow.Output output = closing.program.forSources(share.lane()).flush();
+        List<EpochResult.Reading> readings = lane.intake().readings();
+        int read = events;
+        context.tenure().report(() -> listener.reachedBarrier(closing, output, readings, read));
+      }
+      open = next;
+      events = 0;
+      lane.intake()
+          .open(next.plan, next.program.catalog(), next.program.plan()::columnsRead, share);
+    });
   }
 
   /** Safe from any thread. */
   SortedMap<RelationId, Long> oldestUnreadMillis() {
     return oldestUnreadMillis;
+  }
+
+  private void runOnLane(Runnable task) {
+    context.tenure().run(lane.loop(), context.tenure().contained(task));
   }
 
   private void step() {
@@ -88,14 +87,14 @@ final class SourcePump {
       Dataflow.Output output = dataflow.flush();
       context.tenure().report(() -> listener.produced(epoch, output));
     }
-    if (context.clock().nanos() - refreshedNanos > BACKLOG_REFRESH_NANOS || refreshedNanos == 0) {
+    if (context.clock().nanos() - refreshedNanos > BACKLOG_REFRESH_NANOS) {
       refreshedNanos = context.clock().nanos();
       oldestUnreadMillis = lane.intake().oldestUnreadMillis();
     }
     if (read >= BUSY_EVENTS) {
-      context.tenure().run(lane.loop(), this::step);
+      runOnLane(this::step);
     } else {
-      context.tenure().runLater(lane.loop(), IDLE, this::step);
+      context.tenure().runLater(lane.loop(), IDLE, context.tenure().contained(this::step));
     }
   }
 }

@@ -15,6 +15,7 @@ import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import io.tidemark.worker.DataMessage;
+import io.tidemark.worker.Tenure;
 import io.tidemark.worker.WorkerContext;
 import io.tidemark.worker.sources.Intake;
 import java.util.ArrayDeque;
@@ -32,7 +33,7 @@ import java.util.stream.IntStream;
  * through one epoch at a time, stage by stage, each stage once every member's barrier for the one
  * before is in. It belongs to the control loop.
  */
-public final class Pipeline {
+public final class EpochPipeline {
   private final WorkerContext context;
   private final Placement placement;
   private final Consumer<List<Delta>> onSealed;
@@ -50,7 +51,7 @@ public final class Pipeline {
   private long opened;
 
   /** Starts to wait for barriers. The shards that this node leads must stand at the base. */
-  public Pipeline(
+  public EpochPipeline(
       WorkerContext context,
       Placement placement,
       ShardRequests requests,
@@ -111,7 +112,7 @@ public final class Pipeline {
     List<NodeId> waitingFor =
         !uncommitted.isEmpty()
             ? awaitedLeaders
-            : oldest == null || oldest.running
+            : oldest == null || oldest.lanesBusy > 0
                 ? List.of()
                 : inbox(oldest.stamp()).missing(oldest.stage, members);
     SortedMap<RelationId, Long> oldestUnread = new TreeMap<>();
@@ -159,12 +160,12 @@ public final class Pipeline {
   private void advance() {
     Epoch epoch = epochs.peekFirst();
     if (epoch == null
-        || epoch.running
+        || epoch.lanesBusy > 0
         || !inbox(epoch.stamp()).missing(epoch.stage, members).isEmpty()) {
       return;
     }
     epoch.stage++;
-    epoch.running = true;
+
     StageRun run =
         new StageRun(
             context,
@@ -173,25 +174,19 @@ public final class Pipeline {
             inbox(epoch.stamp()).take(epoch.stage),
             epoch.stage == 1 ? writes.take(epoch.stamp().epoch()) : null);
     Outbox outbox = new Outbox(context.network(), placement, epoch.stamp(), epoch.stage);
-    int[] lanesLeft = {pumps.size()};
+    epoch.lanesBusy = pumps.size();
+    Tenure tenure = context.tenure();
     for (int i = 0; i < pumps.size(); i++) {
       int lane = i;
-      context
-          .tenure()
-          .run(
-              context.lanes().get(lane).loop(),
-              () -> {
-                StageRun.Share share = run.work(lane);
-                context
-                    .tenure()
-                    .report(() -> {
-                      collect(epoch, outbox, share.output());
-                      onSealed.accept(share.deltas());
-                      if (--lanesLeft[0] == 0) {
-                        finishStage(epoch, outbox);
-                      }
-                    });
-              });
+      tenure.run(
+          context.lanes().get(lane).loop(),
+          tenure.contained(() -> {
+            StageRun.Share share = run.work(lane);
+            tenure.report(() -> {
+              onSealed.accept(share.deltas());
+              finishLane(epoch, outbox, share.output());
+            });
+          }));
     }
   }
 
@@ -200,8 +195,12 @@ public final class Pipeline {
     epoch.errors.addAll(output.errors());
   }
 
-  private void finishStage(Epoch epoch, Outbox outbox) {
-    epoch.running = false;
+  /** Takes the last of a lane's output for a stage, and ends the stage with the last lane. */
+  private void finishLane(Epoch epoch, Outbox outbox, Dataflow.Output output) {
+    collect(epoch, outbox, output);
+    if (--epoch.lanesBusy > 0) {
+      return;
+    }
     if (epoch.stage < epoch.program.plan().lastStage()) {
       outbox.finish();
       return;
@@ -223,12 +222,9 @@ public final class Pipeline {
     @Override
     public void reachedBarrier(
         Epoch epoch, Dataflow.Output output, List<EpochResult.Reading> readings, int events) {
-      collect(epoch, epoch.sourceOutput, output);
       epoch.readings.addAll(readings);
       epoch.mostEvents = Math.max(epoch.mostEvents, events);
-      if (--epoch.lanesReading == 0) {
-        finishStage(epoch, epoch.sourceOutput);
-      }
+      finishLane(epoch, epoch.sourceOutput, output);
     }
   }
 }
