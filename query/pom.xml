@@ -45,5 +45,10 @@
       <artifactId>tidemark-sql</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

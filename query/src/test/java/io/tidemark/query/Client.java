@@ -1,0 +1,131 @@
+package io.tidemark.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.plan.ViewError;
+import io.tidemark.query.operator.Futures;
+import io.tidemark.query.planning.PlannedQuery;
+import io.tidemark.sql.BoundStatement;
+import io.tidemark.sql.ParsedStatement;
+import io.tidemark.types.Batch;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+/** Runs SQL text as a gateway would. Parameters are text, and rows are values joined by bars. */
+final class Client {
+  final FakeAccess access;
+  private final Database database;
+  List<ViewError> errors = List.of();
+  QueryMemory memory = QueryMemory.OF_PROCESS;
+  List<SqlType> declaredTypes = List.of();
+
+  Client(Database database) {
+    this.database = database;
+    this.access = new FakeAccess(database);
+  }
+
+  /** A query that can run many times. */
+  record Prepared(PreparedQuery query, BoundStatement bound) {}
+
+  static SqlState failureOf(Runnable action) {
+    return catchThrowableOfType(SqlException.class, action::run).state();
+  }
+
+  Prepared prepare(String sql) {
+    BoundStatement bound = bind(sql);
+    Rel plan = ((Statement.Query) bound.statement()).plan();
+    return new Prepared(new PlannedQuery(plan, database.catalog(), memory), bound);
+  }
+
+  Cursor open(Prepared prepared, String... parameters) {
+    return prepared.query().open(context(prepared.bound(), access, parameters));
+  }
+
+  List<String> query(String sql, String... parameters) {
+    return query(prepare(sql), parameters);
+  }
+
+  List<String> query(Prepared prepared, String... parameters) {
+    List<SqlType> types = ((Statement.Query) prepared.bound().statement()).plan().types();
+    List<String> lines = new ArrayList<>();
+    try (Cursor cursor = open(prepared, parameters)) {
+      for (Batch rows = nextBatch(cursor); rows != null; rows = nextBatch(cursor)) {
+        assertThat(rows.weights()).isNull();
+        for (int row = 0; row < rows.size(); row++) {
+          lines.add(format(types, rows, row));
+        }
+      }
+    }
+    return lines;
+  }
+
+  /** Returns the next rows, or null at the end. */
+  Batch nextBatch(Cursor cursor) {
+    Step step = cursor.next();
+    while (step instanceof Step.Wait(CompletableFuture<?> ready)) {
+      access.deliverUntil(ready);
+      step = cursor.next();
+    }
+    return step instanceof Step.Rows(Batch rows) ? rows : null;
+  }
+
+  long write(String sql, String... parameters) {
+    return database.commit(request(sql, parameters));
+  }
+
+  byte[] request(String sql, String... parameters) {
+    BoundStatement bound = bind(sql);
+    return await(
+        Transaction.autocommit(
+            (Statement.Write) bound.statement(), database.catalog(), context(bound, access, parameters), access::defer));
+  }
+
+  long write(Transaction transaction, String sql, String... parameters) {
+    return await(start(transaction, sql, parameters));
+  }
+
+  CompletableFuture<Long> start(Transaction transaction, String sql, String... parameters) {
+    BoundStatement bound = bind(sql);
+    return transaction.execute(
+        (Statement.Write) bound.statement(), database.catalog(), context(bound, access, parameters), access::defer);
+  }
+
+  QueryContext context(BoundStatement bound, ShardAccess shards, String... parameters) {
+    Vector[] values = new Vector[parameters.length];
+    Arrays.setAll(values, i -> TextFormat.parse(bound.parameterTypes().get(i), parameters[i]));
+    return new QueryContext(values, shards, database.epoch(), Database.TIME_MICROS, errors, this::oneRowOfNulls);
+  }
+
+  private CompletableFuture<Batch> oneRowOfNulls(Relation.Virtual table) {
+    Vector[] columns = Batch.vectorsOf(table.types());
+    Arrays.stream(columns).forEach(Vector::addNull);
+    return CompletableFuture.supplyAsync(() -> new Batch(columns, 1), access::defer);
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    access.deliverUntil(future);
+    return Futures.resultOf(future);
+  }
+
+  private BoundStatement bind(String sql) {
+    return ParsedStatement.parseAll(sql).getFirst().bind(database.catalog(), declaredTypes);
+  }
+
+  private static String format(List<SqlType> types, Batch rows, int row) {
+    return IntStream.range(0, types.size())
+        .mapToObj(i -> String.valueOf(TextFormat.format(types.get(i), rows.column(i), row)))
+        .collect(Collectors.joining("|"));
+  }
+}

@@ -1,0 +1,106 @@
+package io.tidemark.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tidemark.testkit.PostgresServer;
+import io.tidemark.types.SqlException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Random writes and queries give the counts, errors and rows that PostgreSQL gives. */
+class PostgresAgreesTest {
+  private static final int ROUNDS = Integer.getInteger("rounds", 150);
+  private static PostgresServer server;
+
+  private final Database database = Database.onHeap(5).create(RandomSql.SCHEMA);
+  private final Client client = new Client(database);
+  private java.sql.Statement postgres;
+
+  @BeforeAll
+  static void startPostgres() throws IOException {
+    server = PostgresServer.start();
+  }
+
+  @AfterAll
+  static void stopPostgres() {
+    server.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void onRandomStatements(long seed) throws SQLException {
+    RandomSql sql = new RandomSql(seed);
+    Random random = new Random(seed);
+    client.access.copies = _ -> FakeAccess.Copy.values()[random.nextInt(3)];
+    try (Connection connection = server.connect()) {
+      postgres = connection.createStatement();
+      postgres.execute("DROP TABLE IF EXISTS keyed, bag CASCADE;" + RandomSql.SCHEMA.replace("MATERIALIZED", ""));
+      for (int round = 0; round < ROUNDS; round++) {
+        String single = sql.write();
+        assertThat(outcome(() -> client.write(single))).as(single).isEqualTo(expectedOutcome(single));
+        compareTransaction(Stream.generate(sql::write).limit(random.nextInt(6)).toList());
+        for (int i = 0; i < 4; i++) {
+          compareQuery(sql.query());
+        }
+      }
+    }
+  }
+
+  private void compareTransaction(List<String> writes) throws SQLException {
+    Transaction transaction = Transaction.begin();
+    postgres.execute("BEGIN");
+    for (String write : writes) {
+      Object expected = expectedOutcome(write);
+      assertThat(outcome(() -> client.write(transaction, write))).as("%s in %s", write, writes).isEqualTo(expected);
+      if (!(expected instanceof Long)) {
+        postgres.execute("ROLLBACK");
+        return;
+      }
+    }
+    postgres.execute("COMMIT");
+    database.commit(transaction.request());
+  }
+
+  private void compareQuery(String query) throws SQLException {
+    List<String> expected = new ArrayList<>();
+    try (ResultSet rows = postgres.executeQuery(query)) {
+      while (rows.next()) {
+        expected.add(String.join("|", rows.getString(1), rows.getString(2), rows.getString(3), rows.getString(4)));
+      }
+    }
+    Client.Prepared prepared = client.prepare(query);
+    assertThat(client.query(prepared)).as(query).isEqualTo(expected);
+    assertThat(client.query(prepared)).as("again: " + query).isEqualTo(expected);
+  }
+
+  private Object expectedOutcome(String write) {
+    try {
+      return postgres.executeLargeUpdate(write);
+    } catch (SQLException e) {
+      return errorClass(e.getSQLState());
+    }
+  }
+
+  private static Object outcome(LongSupplier write) {
+    try {
+      return write.getAsLong();
+    } catch (SqlException e) {
+      return errorClass(e.state().code());
+    }
+  }
+
+  /** When different rows break different constraints, the order of the checks picks the code. */
+  private static String errorClass(String code) {
+    return "error of class " + code.substring(0, 2);
+  }
+}

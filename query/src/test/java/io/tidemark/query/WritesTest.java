@@ -1,0 +1,159 @@
+package io.tidemark.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tidemark.plan.Relation;
+import io.tidemark.types.Batch;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static io.tidemark.query.Client.failureOf;
+import org.junit.jupiter.api.BeforeEach;
+
+class WritesTest {
+  private final Database database =
+      Database.onHeap(4)
+          .create(
+              """
+              CREATE TABLE stock (id int PRIMARY KEY, n int NOT NULL);
+              CREATE TABLE notes (note text);
+              CREATE MATERIALIZED VIEW total AS SELECT sum(n) AS n FROM stock;
+              """);
+  private final Client client = new Client(database);
+  private final Transaction transaction = Transaction.begin();
+
+  @BeforeEach
+  void stockTwoItems() {
+    assertThat(client.write("INSERT INTO stock VALUES (1, 10), (2, 0)")).isEqualTo(2);
+  }
+
+  @Test
+  void concurrentIncrementsAreAllKept() {
+    byte[] first = client.request("UPDATE stock SET n = n + $1 WHERE id = 1", "1");
+    byte[] second = client.request("UPDATE stock SET n = n + 1");
+    assertThat(database.commit(first)).isOne();
+    assertThat(database.commit(second)).isEqualTo(2);
+    assertThat(stock()).containsExactly("1|12", "2|1");
+    assertThat(client.query("SELECT n FROM total")).containsExactly("13");
+  }
+
+  @Test
+  void aStatementThatFailsOnAnyRowChangesNothing() {
+    assertThat(failureOf(() -> client.write("INSERT INTO stock VALUES (3, 1), (1, 1)"))).isEqualTo(SqlState.UNIQUE_VIOLATION);
+    assertThat(failureOf(() -> client.write("INSERT INTO stock VALUES (3, 1), (3, 2)"))).isEqualTo(SqlState.UNIQUE_VIOLATION);
+    assertThat(failureOf(() -> client.write("UPDATE stock SET id = 7"))).isEqualTo(SqlState.UNIQUE_VIOLATION);
+    assertThat(failureOf(() -> client.write("INSERT INTO stock VALUES (NULL, 1)"))).isEqualTo(SqlState.NOT_NULL_VIOLATION);
+    assertThat(failureOf(() -> client.write("UPDATE stock SET n = nullif(n, 0)"))).isEqualTo(SqlState.NOT_NULL_VIOLATION);
+    assertThat(failureOf(() -> client.write("UPDATE stock SET n = 1 / n"))).isEqualTo(SqlState.DIVISION_BY_ZERO);
+    assertThat(stock()).containsExactly("1|10", "2|0");
+    assertThat(client.query("SELECT n FROM total")).containsExactly("10");
+  }
+
+  @Test
+  void keysMaySwapWithinAStatement() {
+    client.write("UPDATE stock SET id = 3 - id");
+    assertThat(stock()).containsExactly("1|0", "2|10");
+  }
+
+  @Test
+  void aWriteToATableThatWasDroppedMeanwhileFails() {
+    byte[] insert = client.request("INSERT INTO notes VALUES ('a')");
+    byte[] delete = client.request("DELETE FROM notes");
+    database.drop("notes");
+    assertThat(failureOf(() -> database.commit(insert))).isEqualTo(SqlState.UNDEFINED_TABLE);
+    assertThat(failureOf(() -> database.commit(delete))).isEqualTo(SqlState.UNDEFINED_TABLE);
+  }
+
+  @Test
+  void aTransactionSeesItsOwnWritesAndNobodyElseDoes() {
+    client.access.copies = _ -> FakeAccess.Copy.NONE;
+    assertThat(client.write(transaction, "INSERT INTO stock VALUES (3, 5)")).isOne();
+    assertThat(client.write(transaction, "DELETE FROM stock WHERE id = 2")).isOne();
+    assertThat(client.write(transaction, "UPDATE stock SET n = n + 1 WHERE id IN (2, 3)")).isOne();
+    assertThat(client.access.bulkRequests).isZero();
+    assertThat(client.write(transaction, "UPDATE stock SET n = -n WHERE 60 / n > 0")).isEqualTo(2);
+    assertThat(client.write(transaction, "INSERT INTO stock VALUES (2, 7)")).isOne();
+    assertThat(stock()).containsExactly("1|10", "2|0");
+    database.commit(transaction.request());
+    assertThat(stock()).containsExactly("1|-10", "2|7", "3|-6");
+  }
+
+  @Test
+  void aConcurrentChangeOfTheSameRowFailsTheWholeCommit() {
+    client.write(transaction, "INSERT INTO notes VALUES ('sold one')");
+    client.write(transaction, "UPDATE stock SET n = n WHERE id = 1");
+    client.write("UPDATE stock SET n = 3 WHERE id = 1");
+    assertThat(failureOf(() -> database.commit(transaction.request()))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(client.query("SELECT * FROM notes")).isEmpty();
+  }
+
+  @Test
+  void concurrentChangesOfOtherRowsDoNotConflict() {
+    client.write("INSERT INTO notes VALUES ('a'), ('a')");
+    assertThat(client.write(transaction, "DELETE FROM notes")).isEqualTo(2);
+    client.write(transaction, "UPDATE stock SET n = 9 WHERE id = 1");
+    client.write("INSERT INTO notes VALUES ('a')");
+    client.write("DELETE FROM stock WHERE id = 2");
+    database.commit(transaction.request());
+    assertThat(stock()).containsExactly("1|9");
+    assertThat(client.query("SELECT * FROM notes")).containsExactly("a");
+    assertThat(failureOf(() -> database.commit(transaction.request()))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  void aTakenKeyFailsTheStatementOrElseTheCommit() {
+    assertThat(failureOf(() -> client.write(Transaction.begin(), "INSERT INTO stock VALUES (1, 1)")))
+        .isEqualTo(SqlState.UNIQUE_VIOLATION);
+    client.write(transaction, "INSERT INTO stock VALUES (3, 1)");
+    client.write("INSERT INTO stock VALUES (3, 2)");
+    assertThat(failureOf(() -> database.commit(transaction.request()))).isEqualTo(SqlState.UNIQUE_VIOLATION);
+  }
+
+  @Test
+  void aLaterDeleteCannotHideACopiedDuplicate() {
+    Vector one = TextFormat.parse(SqlType.INTEGER, "1");
+    transaction.insert(table("stock"), new Batch(new Vector[] {one, one}, 1));
+    assertThat(failureOf(() -> client.write(transaction, "DELETE FROM stock"))).isEqualTo(SqlState.UNIQUE_VIOLATION);
+  }
+
+  @Test
+  void insertSelectReadsTheEpochButNotWhatTheTransactionHasWritten() {
+    assertThat(client.write(transaction, "INSERT INTO stock SELECT id + 2, n FROM stock")).isEqualTo(2);
+    assertThat(failureOf(() -> client.write(transaction, "INSERT INTO notes SELECT n::text FROM total")))
+        .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+  }
+
+  @Test
+  void aTransactionThatUndoesItsInsertsHasNothingToCommit() {
+    client.write(transaction, "INSERT INTO notes VALUES ('a')");
+    assertThat(transaction.isEmpty()).isFalse();
+    client.write(transaction, "DELETE FROM notes");
+    assertThat(transaction.isEmpty()).isTrue();
+  }
+
+  @Test
+  void aCancelledStatementAsksForNoMore() {
+    client.start(transaction, "INSERT INTO notes SELECT n::text FROM stock UNION ALL SELECT note FROM notes").cancel(false);
+    client.access.deliverAll();
+    assertThat(client.access.bulkRequests).isOne();
+  }
+
+  @Test
+  void aTransactionPastTheSizeLimitFails() {
+    Batch megabyte = new Batch(new Vector[] {TextFormat.parse(SqlType.TEXT, "x".repeat(1_000_000))}, 1);
+    for (int i = 0; i < Transaction.MAX_REQUEST_BYTES / 1_000_000; i++) {
+      transaction.insert(table("notes"), megabyte);
+    }
+    assertThat(failureOf(() -> transaction.insert(table("notes"), megabyte))).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+  }
+
+  private Relation.Table table(String name) {
+    return (Relation.Table) database.relation(name);
+  }
+
+  private List<String> stock() {
+    return client.query("SELECT * FROM stock ORDER BY id");
+  }
+}
