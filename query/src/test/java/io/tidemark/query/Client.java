@@ -1,6 +1,8 @@
 package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -21,7 +23,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 /** Runs SQL text as a gateway would. Parameters are text, and rows are values joined by bars. */
 final class Client {
@@ -89,7 +90,10 @@ final class Client {
     BoundStatement bound = bind(sql);
     return await(
         Transaction.autocommit(
-            (Statement.Write) bound.statement(), database.catalog(), context(bound, access, parameters), access::defer));
+            (Statement.Write) bound.statement(),
+            database.catalog(),
+            context(bound, access, parameters),
+            access::defer));
   }
 
   long write(Transaction transaction, String sql, String... parameters) {
@@ -99,13 +103,17 @@ final class Client {
   CompletableFuture<Long> start(Transaction transaction, String sql, String... parameters) {
     BoundStatement bound = bind(sql);
     return transaction.execute(
-        (Statement.Write) bound.statement(), database.catalog(), context(bound, access, parameters), access::defer);
+        (Statement.Write) bound.statement(),
+        database.catalog(),
+        context(bound, access, parameters),
+        access::defer);
   }
 
   QueryContext context(BoundStatement bound, ShardAccess shards, String... parameters) {
     Vector[] values = new Vector[parameters.length];
     Arrays.setAll(values, i -> TextFormat.parse(bound.parameterTypes().get(i), parameters[i]));
-    return new QueryContext(values, shards, database.epoch(), Database.TIME_MICROS, errors, this::oneRowOfNulls);
+    return new QueryContext(
+        values, shards, database.epoch(), Database.TIME_MICROS, errors, this::oneRowOfNulls);
   }
 
   private CompletableFuture<Batch> oneRowOfNulls(Relation.Virtual table) {

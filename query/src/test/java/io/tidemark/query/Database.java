@@ -31,7 +31,7 @@ final class Database {
   private final List<? extends ShardWriter> shards;
   private Catalog catalog = Catalog.EMPTY;
   private Dataflow dataflow;
-  private int firstNewId = 0;
+  private int firstNewId;
   private long epoch;
 
   Database(List<? extends ShardWriter> shards) {
@@ -44,7 +44,8 @@ final class Database {
 
   static String example(String file) {
     try {
-      return Files.readString(Path.of("../examples/marrowgate", file)).replace(":'brokers'", "'localhost:9092'");
+      return Files.readString(Path.of("../examples/marrowgate", file))
+          .replace(":'brokers'", "'localhost:9092'");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -94,7 +95,11 @@ final class Database {
         TextFormat.parse(types.get(i), fields[i], columns[i]);
       }
     }
-    dataflow.ingest(relation(source).id(), new Batch(columns, columns[0].size), _ -> true);
+    ingest(source, new Batch(columns, columns[0].size));
+  }
+
+  void ingest(String source, Batch events) {
+    dataflow.ingest(relation(source).id(), events, _ -> true);
     runEpoch();
   }
 
@@ -115,10 +120,17 @@ final class Database {
     Map<List<Integer>, List<byte[]>> parcels = new HashMap<>();
     for (int stage = 1; stage <= dataflow.lastStage(); stage++) {
       for (Dataflow.Parcel parcel : dataflow.flush().parcels()) {
-        parcels.computeIfAbsent(List.of(parcel.stage(), parcel.shard()), _ -> new ArrayList<>()).add(parcel.rows());
+        parcels
+            .computeIfAbsent(List.of(parcel.stage(), parcel.shard()), _ -> new ArrayList<>())
+            .add(parcel.rows());
       }
       for (int shard = 0; shard < shards.size(); shard++) {
-        dataflow.runStage(stage, shard, parcels.getOrDefault(List.of(stage, shard), List.of()), shards.get(shard), context);
+        dataflow.runStage(
+            stage,
+            shard,
+            parcels.getOrDefault(List.of(stage, shard), List.of()),
+            shards.get(shard),
+            context);
       }
     }
     firstNewId = catalog.nextId();
@@ -131,9 +143,12 @@ final class Database {
 
   private static Relation numbered(Relation relation, RelationId id) {
     return switch (relation) {
-      case Relation.Source s -> new Relation.Source(id, s.name(), s.columns(), s.primaryKey(), s.options(), false);
-      case Relation.Table t -> new Relation.Table(id, t.name(), t.columns(), t.primaryKey(), t.notNull());
-      case Relation.View v -> new Relation.View(id, v.name(), v.columns(), v.sql(), v.plan(), v.options(), false);
+      case Relation.Source s ->
+          new Relation.Source(id, s.name(), s.columns(), s.primaryKey(), s.options(), false);
+      case Relation.Table t ->
+          new Relation.Table(id, t.name(), t.columns(), t.primaryKey(), t.notNull());
+      case Relation.View v ->
+          new Relation.View(id, v.name(), v.columns(), v.sql(), v.plan(), v.options(), false);
       case Relation.Virtual v -> v;
     };
   }

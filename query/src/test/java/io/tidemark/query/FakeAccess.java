@@ -55,7 +55,8 @@ final class FakeAccess implements ShardAccess {
   public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
     bulkRequests += bulk ? 1 : 0;
     pointRequests += bulk ? 0 : 1;
-    CompletableFuture<byte[]> answer = CompletableFuture.supplyAsync(() -> serve(shard, request), undelivered::add);
+    CompletableFuture<byte[]> answer =
+        CompletableFuture.supplyAsync(() -> serve(shard, request), undelivered::add);
     mostInFlight = Math.max(mostInFlight, undelivered.size());
     return answer;
   }
@@ -93,7 +94,13 @@ final class FakeAccess implements ShardAccess {
     }
 
     @Override
-    public int scan(TableId table, KeyRange range, byte[] after, int limit, BytesVector keys, BytesVector values) {
+    public int scan(
+        TableId table,
+        KeyRange range,
+        byte[] after,
+        int limit,
+        BytesVector keys,
+        BytesVector values) {
       rows.scan(table, range, after, limit, keys, values);
       throw new StorageFailure("bad checksum", null);
     }

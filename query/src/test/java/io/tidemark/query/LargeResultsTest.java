@@ -1,6 +1,7 @@
 package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.types.SqlState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,12 +35,15 @@ class LargeResultsTest {
 
   @Test
   void aggregatesAndTopRowsAreComputedNextToTheData() {
-    assertThat(client.query("SELECT count(*), sum(id), count(DISTINCT bucket) FROM by_id WHERE id >= $1", "10"))
+    assertThat(
+            client.query(
+                "SELECT count(*), sum(id), count(DISTINCT bucket) FROM by_id WHERE id >= $1", "10"))
         .containsExactly("149990|11249924955|5");
     assertThat(client.query("SELECT id FROM by_id ORDER BY bucket, id DESC LIMIT $1 OFFSET 1", "2"))
         .containsExactly("149990", "149985");
-    assertThat(client.query(
-        "SELECT id FROM (SELECT id, row_number() OVER (PARTITION BY bucket ORDER BY id) AS n FROM by_id) r WHERE n = 2"))
+    assertThat(
+            client.query(
+                "SELECT id FROM (SELECT id, row_number() OVER (PARTITION BY bucket ORDER BY id) AS n FROM by_id) r WHERE n = 2"))
         .containsExactlyInAnyOrder("5", "6", "7", "8", "9");
     assertThat(client.access.bulkRequests).as("two pages of each shard, three times").isEqualTo(18);
     assertThat(client.access.mostInFlight).isGreaterThan(1);
@@ -66,23 +70,32 @@ class LargeResultsTest {
   @EnumSource
   void longPrefixesAndKeyListsAreReadInPages(FakeAccess.Copy copy) {
     client.access.copies = _ -> copy;
-    assertThat(client.query("SELECT count(*), count(DISTINCT id) FROM by_bucket WHERE bucket IN (0, 1, 2, 4, 9)"))
+    assertThat(
+            client.query(
+                "SELECT count(*), count(DISTINCT id) FROM by_bucket WHERE bucket IN (0, 1, 2, 4, 9)"))
         .containsExactly("5600|5600");
-    String ids = IntStream.range(-10, 30_000).mapToObj(Integer::toString).collect(Collectors.joining(",", "{", "}"));
-    assertThat(client.query("SELECT count(*) FROM by_id WHERE id = ANY ($1)", ids)).containsExactly("30000");
+    String ids =
+        IntStream.range(-10, 30_000)
+            .mapToObj(Integer::toString)
+            .collect(Collectors.joining(",", "{", "}"));
+    assertThat(client.query("SELECT count(*) FROM by_id WHERE id = ANY ($1)", ids))
+        .containsExactly("30000");
     assertThat(client.access.bulkRequests).isZero();
   }
 
   @Test
   void repeatedRowsTravelAsCounts() {
-    assertThat(client.query("SELECT count(*) FROM buckets a JOIN buckets b USING (bucket)")).containsExactly("4500000000");
-    assertThat(client.query("SELECT bucket FROM buckets ORDER BY bucket LIMIT 2 OFFSET 29999")).containsExactly("0", "1");
+    assertThat(client.query("SELECT count(*) FROM buckets a JOIN buckets b USING (bucket)"))
+        .containsExactly("4500000000");
+    assertThat(client.query("SELECT bucket FROM buckets ORDER BY bucket LIMIT 2 OFFSET 29999"))
+        .containsExactly("0", "1");
     assertThat(client.query("SELECT bucket FROM buckets")).hasSize(ROWS);
   }
 
   @Test
   void aLongComputationKeepsGivingUpTheThread() {
-    String sql = "SELECT count(*) FROM by_bucket a, by_bucket b WHERE a.bucket = 0 AND b.bucket = 1 AND a.id + b.id < 0";
+    String sql =
+        "SELECT count(*) FROM by_bucket a, by_bucket b WHERE a.bucket = 0 AND b.bucket = 1 AND a.id + b.id < 0";
     try (Cursor cursor = client.open(client.prepare(sql))) {
       int turns = 0;
       while (cursor.next() instanceof Step.Wait(CompletableFuture<?> ready) && ready.isDone()) {
@@ -101,10 +114,13 @@ class LargeResultsTest {
             "SELECT id + 1, count(*) FROM by_id GROUP BY 1",
             "SELECT count(DISTINCT id * 1000000007) FROM by_id",
             "SELECT count(*) FROM by_id a FULL JOIN by_id b USING (id)")) {
-      assertThat(Client.failureOf(() -> client.query(sql))).as(sql).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+      assertThat(Client.failureOf(() -> client.query(sql)))
+          .as(sql)
+          .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
       assertThat(client.memory.usedBytes()).isZero();
     }
-    assertThat(client.query("SELECT count(*) FROM by_id a JOIN by_id b ON b.id = a.id + 1")).containsExactly("149999");
+    assertThat(client.query("SELECT count(*) FROM by_id a JOIN by_id b ON b.id = a.id + 1"))
+        .containsExactly("149999");
   }
 
   @Test
@@ -113,7 +129,8 @@ class LargeResultsTest {
     Client.Prepared sort = client.prepare("SELECT id, bucket FROM by_id ORDER BY id");
     try (Cursor first = client.open(sort)) {
       client.nextBatch(first);
-      assertThat(Client.failureOf(() -> client.query(sort))).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+      assertThat(Client.failureOf(() -> client.query(sort)))
+          .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
     }
     assertThat(client.query(sort)).hasSize(ROWS);
   }

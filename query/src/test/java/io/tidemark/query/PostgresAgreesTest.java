@@ -1,17 +1,18 @@
 package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.testkit.PostgresServer;
 import io.tidemark.types.SqlException;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
-import java.sql.Connection;
-import java.sql.ResultSet;
-import java.sql.SQLException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,13 +42,18 @@ class PostgresAgreesTest {
   void onRandomStatements(long seed) throws SQLException {
     RandomSql sql = new RandomSql(seed);
     Random random = new Random(seed);
-    client.access.copies = _ -> FakeAccess.Copy.values()[random.nextInt(3)];
+    List<FakeAccess.Copy> copies = List.of(FakeAccess.Copy.values());
+    client.access.copies = _ -> copies.get(random.nextInt(copies.size()));
     try (Connection connection = server.connect()) {
       postgres = connection.createStatement();
-      postgres.execute("DROP TABLE IF EXISTS keyed, bag CASCADE;" + RandomSql.SCHEMA.replace("MATERIALIZED", ""));
+      postgres.execute(
+          "DROP TABLE IF EXISTS keyed, bag CASCADE;"
+              + RandomSql.SCHEMA.replace("MATERIALIZED", ""));
       for (int round = 0; round < ROUNDS; round++) {
         String single = sql.write();
-        assertThat(outcome(() -> client.write(single))).as(single).isEqualTo(expectedOutcome(single));
+        assertThat(outcome(() -> client.write(single)))
+            .as(single)
+            .isEqualTo(expectedOutcome(single));
         compareTransaction(Stream.generate(sql::write).limit(random.nextInt(6)).toList());
         for (int i = 0; i < 4; i++) {
           compareQuery(sql.query());
@@ -61,7 +67,9 @@ class PostgresAgreesTest {
     postgres.execute("BEGIN");
     for (String write : writes) {
       Object expected = expectedOutcome(write);
-      assertThat(outcome(() -> client.write(transaction, write))).as("%s in %s", write, writes).isEqualTo(expected);
+      assertThat(outcome(() -> client.write(transaction, write)))
+          .as("%s in %s", write, writes)
+          .isEqualTo(expected);
       if (!(expected instanceof Long)) {
         postgres.execute("ROLLBACK");
         return;
@@ -75,7 +83,9 @@ class PostgresAgreesTest {
     List<String> expected = new ArrayList<>();
     try (ResultSet rows = postgres.executeQuery(query)) {
       while (rows.next()) {
-        expected.add(String.join("|", rows.getString(1), rows.getString(2), rows.getString(3), rows.getString(4)));
+        expected.add(
+            String.join(
+                "|", rows.getString(1), rows.getString(2), rows.getString(3), rows.getString(4)));
       }
     }
     Client.Prepared prepared = client.prepare(query);

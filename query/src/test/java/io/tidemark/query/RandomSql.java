@@ -27,9 +27,16 @@ final class RandomSql {
     String table = pick("keyed", "bag");
     return switch (random.nextInt(6)) {
       case 0 -> "DELETE FROM %s x WHERE %s AND %s".formatted(table, condition("x"), condition("x"));
-      case 1 -> "UPDATE %s x SET c = %s, t = %s WHERE %s".formatted(table, pick("c + 1", "a", "c"), text(), condition("x"));
-      case 2 -> "UPDATE %s x SET b = %d WHERE %s".formatted(table, random.nextInt(6), condition("x"));
-      default -> "INSERT INTO %s VALUES %s".formatted(table, list(() -> "(%s, %s, %s, %s)".formatted(whole(), whole(), number(), text())));
+      case 1 ->
+          "UPDATE %s x SET c = %s, t = %s WHERE %s"
+              .formatted(table, pick("c + 1", "a", "c"), text(), condition("x"));
+      case 2 ->
+          "UPDATE %s x SET b = %d WHERE %s".formatted(table, random.nextInt(6), condition("x"));
+      default ->
+          "INSERT INTO %s VALUES %s"
+              .formatted(
+                  table,
+                  list(() -> "(%s, %s, %s, %s)".formatted(whole(), whole(), number(), text())));
     };
   }
 
@@ -45,18 +52,38 @@ final class RandomSql {
     String from = " FROM " + input(depth - 1) + " x";
     String other = input(depth - 1) + " y";
     return switch (random.nextInt(9)) {
-      case 0, 1 -> "SELECT a, b, c, t%s WHERE %s AND %s".formatted(from, condition("x"), pick("true", condition("x")));
+      case 0, 1 ->
+          "SELECT a, b, c, t%s WHERE %s AND %s"
+              .formatted(from, condition("x"), pick("true", condition("x")));
       case 2, 3 ->
           "SELECT x.a, y.b, y.c, x.t%s %s JOIN %s ON %s%s"
-              .formatted(from, pick("", "", "LEFT", "RIGHT", "FULL"), other, joinKeys(), pick("", " AND x.c <= y.b", " AND " + condition("y")));
-      case 4 -> "SELECT a, b, c, t%s WHERE %s EXISTS (SELECT FROM %s WHERE %s%s)"
-              .formatted(from, pick("", "NOT"), other, joinKeys(), pick("", " AND x.c < y.c", " AND " + condition("y")));
-      case 5 -> "SELECT %s, count(DISTINCT b) FILTER (WHERE %s) AS b, sum(c) AS c, max(t) AS t%s %s"
-              .formatted("min(a) AS a", condition("x"), from, pick("", "GROUP BY a", "GROUP BY t, b"));
-      case 6 -> "SELECT a, b, c, t%s %s SELECT a, b, c, t FROM %s".formatted(from, pick("UNION ALL", "UNION", "EXCEPT", "INTERSECT"), other);
-      case 7 -> "(SELECT a, b, c, t%s ORDER BY c DESC, t, a, b LIMIT %d OFFSET %d)".formatted(from, random.nextInt(9), random.nextInt(3))
+              .formatted(
+                  from,
+                  pick("", "", "LEFT", "RIGHT", "FULL"),
+                  other,
+                  joinKeys(),
+                  pick("", " AND x.c <= y.b", " AND " + condition("y")));
+      case 4 ->
+          "SELECT a, b, c, t%s WHERE %s EXISTS (SELECT FROM %s WHERE %s%s)"
+              .formatted(
+                  from,
+                  pick("", "NOT"),
+                  other,
+                  joinKeys(),
+                  pick("", " AND x.c < y.c", " AND " + condition("y")));
+      case 5 ->
+          "SELECT %s, count(DISTINCT b) FILTER (WHERE %s) AS b, sum(c) AS c, max(t) AS t%s %s"
+              .formatted(
+                  "min(a) AS a", condition("x"), from, pick("", "GROUP BY a", "GROUP BY t, b"));
+      case 6 ->
+          "SELECT a, b, c, t%s %s SELECT a, b, c, t FROM %s"
+              .formatted(from, pick("UNION ALL", "UNION", "EXCEPT", "INTERSECT"), other);
+      case 7 ->
+          "(SELECT a, b, c, t%s ORDER BY c DESC, t, a, b LIMIT %d OFFSET %d)"
+              .formatted(from, random.nextInt(9), random.nextInt(3))
               .transform("SELECT * FROM %s z"::formatted);
-      default -> "SELECT a, %s AS b, c, t FROM (SELECT *, %s AS place%s) r WHERE place <= %d"
+      default ->
+          "SELECT a, %s AS b, c, t FROM (SELECT *, %s AS place%s) r WHERE place <= %d"
               .formatted(pick("b", "place"), ranking(), from, 1 + random.nextInt(4));
     };
   }
@@ -75,7 +102,13 @@ final class RandomSql {
   }
 
   private String joinKeys() {
-    return pick("x.a = y.a", "x.b = y.a", "x.a = y.c", "x.a = y.a AND x.b = y.b", "x.t = y.t AND x.c = y.c", "x.b = y.b");
+    return pick(
+        "x.a = y.a",
+        "x.b = y.a",
+        "x.a = y.c",
+        "x.a = y.a AND x.b = y.b",
+        "x.t = y.t AND x.c = y.c",
+        "x.b = y.b");
   }
 
   private String condition(String alias) {

@@ -1,6 +1,8 @@
 package io.tidemark.query;
 
+import static io.tidemark.query.Client.failureOf;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.plan.Relation;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlState;
@@ -8,9 +10,8 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import static io.tidemark.query.Client.failureOf;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class WritesTest {
   private final Database database =
@@ -41,12 +42,18 @@ class WritesTest {
 
   @Test
   void aStatementThatFailsOnAnyRowChangesNothing() {
-    assertThat(failureOf(() -> client.write("INSERT INTO stock VALUES (3, 1), (1, 1)"))).isEqualTo(SqlState.UNIQUE_VIOLATION);
-    assertThat(failureOf(() -> client.write("INSERT INTO stock VALUES (3, 1), (3, 2)"))).isEqualTo(SqlState.UNIQUE_VIOLATION);
-    assertThat(failureOf(() -> client.write("UPDATE stock SET id = 7"))).isEqualTo(SqlState.UNIQUE_VIOLATION);
-    assertThat(failureOf(() -> client.write("INSERT INTO stock VALUES (NULL, 1)"))).isEqualTo(SqlState.NOT_NULL_VIOLATION);
-    assertThat(failureOf(() -> client.write("UPDATE stock SET n = nullif(n, 0)"))).isEqualTo(SqlState.NOT_NULL_VIOLATION);
-    assertThat(failureOf(() -> client.write("UPDATE stock SET n = 1 / n"))).isEqualTo(SqlState.DIVISION_BY_ZERO);
+    assertThat(failureOf(() -> client.write("INSERT INTO stock VALUES (3, 1), (1, 1)")))
+        .isEqualTo(SqlState.UNIQUE_VIOLATION);
+    assertThat(failureOf(() -> client.write("INSERT INTO stock VALUES (3, 1), (3, 2)")))
+        .isEqualTo(SqlState.UNIQUE_VIOLATION);
+    assertThat(failureOf(() -> client.write("UPDATE stock SET id = 7")))
+        .isEqualTo(SqlState.UNIQUE_VIOLATION);
+    assertThat(failureOf(() -> client.write("INSERT INTO stock VALUES (NULL, 1)")))
+        .isEqualTo(SqlState.NOT_NULL_VIOLATION);
+    assertThat(failureOf(() -> client.write("UPDATE stock SET n = nullif(n, 0)")))
+        .isEqualTo(SqlState.NOT_NULL_VIOLATION);
+    assertThat(failureOf(() -> client.write("UPDATE stock SET n = 1 / n")))
+        .isEqualTo(SqlState.DIVISION_BY_ZERO);
     assertThat(stock()).containsExactly("1|10", "2|0");
     assertThat(client.query("SELECT n FROM total")).containsExactly("10");
   }
@@ -85,7 +92,8 @@ class WritesTest {
     client.write(transaction, "INSERT INTO notes VALUES ('sold one')");
     client.write(transaction, "UPDATE stock SET n = n WHERE id = 1");
     client.write("UPDATE stock SET n = 3 WHERE id = 1");
-    assertThat(failureOf(() -> database.commit(transaction.request()))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(failureOf(() -> database.commit(transaction.request())))
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
     assertThat(client.query("SELECT * FROM notes")).isEmpty();
   }
 
@@ -99,29 +107,36 @@ class WritesTest {
     database.commit(transaction.request());
     assertThat(stock()).containsExactly("1|9");
     assertThat(client.query("SELECT * FROM notes")).containsExactly("a");
-    assertThat(failureOf(() -> database.commit(transaction.request()))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(failureOf(() -> database.commit(transaction.request())))
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
   }
 
   @Test
   void aTakenKeyFailsTheStatementOrElseTheCommit() {
-    assertThat(failureOf(() -> client.write(Transaction.begin(), "INSERT INTO stock VALUES (1, 1)")))
+    assertThat(
+            failureOf(() -> client.write(Transaction.begin(), "INSERT INTO stock VALUES (1, 1)")))
         .isEqualTo(SqlState.UNIQUE_VIOLATION);
     client.write(transaction, "INSERT INTO stock VALUES (3, 1)");
     client.write("INSERT INTO stock VALUES (3, 2)");
-    assertThat(failureOf(() -> database.commit(transaction.request()))).isEqualTo(SqlState.UNIQUE_VIOLATION);
+    assertThat(failureOf(() -> database.commit(transaction.request())))
+        .isEqualTo(SqlState.UNIQUE_VIOLATION);
   }
 
   @Test
   void aLaterDeleteCannotHideACopiedDuplicate() {
     Vector one = TextFormat.parse(SqlType.INTEGER, "1");
     transaction.insert(table("stock"), new Batch(new Vector[] {one, one}, 1));
-    assertThat(failureOf(() -> client.write(transaction, "DELETE FROM stock"))).isEqualTo(SqlState.UNIQUE_VIOLATION);
+    assertThat(failureOf(() -> client.write(transaction, "DELETE FROM stock")))
+        .isEqualTo(SqlState.UNIQUE_VIOLATION);
   }
 
   @Test
   void insertSelectReadsTheEpochButNotWhatTheTransactionHasWritten() {
-    assertThat(client.write(transaction, "INSERT INTO stock SELECT id + 2, n FROM stock")).isEqualTo(2);
-    assertThat(failureOf(() -> client.write(transaction, "INSERT INTO notes SELECT n::text FROM total")))
+    assertThat(client.write(transaction, "INSERT INTO stock SELECT id + 2, n FROM stock"))
+        .isEqualTo(2);
+    assertThat(
+            failureOf(
+                () -> client.write(transaction, "INSERT INTO notes SELECT n::text FROM total")))
         .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
   }
 
@@ -135,18 +150,24 @@ class WritesTest {
 
   @Test
   void aCancelledStatementAsksForNoMore() {
-    client.start(transaction, "INSERT INTO notes SELECT n::text FROM stock UNION ALL SELECT note FROM notes").cancel(false);
+    client
+        .start(
+            transaction,
+            "INSERT INTO notes SELECT n::text FROM stock UNION ALL SELECT note FROM notes")
+        .cancel(false);
     client.access.deliverAll();
     assertThat(client.access.bulkRequests).isOne();
   }
 
   @Test
   void aTransactionPastTheSizeLimitFails() {
-    Batch megabyte = new Batch(new Vector[] {TextFormat.parse(SqlType.TEXT, "x".repeat(1_000_000))}, 1);
+    Batch megabyte =
+        new Batch(new Vector[] {TextFormat.parse(SqlType.TEXT, "x".repeat(1_000_000))}, 1);
     for (int i = 0; i < Transaction.MAX_REQUEST_BYTES / 1_000_000; i++) {
       transaction.insert(table("notes"), megabyte);
     }
-    assertThat(failureOf(() -> transaction.insert(table("notes"), megabyte))).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    assertThat(failureOf(() -> transaction.insert(table("notes"), megabyte)))
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 
   private Relation.Table table(String name) {
