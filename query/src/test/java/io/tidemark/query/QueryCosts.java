@@ -1,5 +1,7 @@
 package io.tidemark.query;
 
+import com.sun.management.ThreadMXBean;
+import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.storage.Retention;
 import io.tidemark.storage.ShardReader;
@@ -12,21 +14,19 @@ import io.tidemark.types.LongVector;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import io.tidemark.types.Vector;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import io.tidemark.runtime.system.SystemPlatform;
 
 /**
  * Prints what Marrowgate's queries cost on a real store. Run it from the module's folder, with a
@@ -49,12 +49,14 @@ final class QueryCosts {
   private QueryCosts(Store store, int items) {
     this.store = store;
     this.items = items;
-    database = new Database(IntStream.range(0, SHARDS).mapToObj(i -> store.create(i).writer()).toList());
+    database =
+        new Database(IntStream.range(0, SHARDS).mapToObj(i -> store.create(i).writer()).toList());
   }
 
   public static void main(String[] args) {
     SystemPlatform.Settings settings =
-        new SystemPlatform.Settings(new NodeId("n"), "costs", "127.0.0.1:0", "127.0.0.1:0", Path.of(args[0]));
+        new SystemPlatform.Settings(
+            new NodeId("n"), "costs", "127.0.0.1:0", "127.0.0.1:0", Path.of(args[0]));
     try (SystemPlatform platform = new SystemPlatform(settings);
         Store store = Stores.open(platform, 16L << 30);
         ExecutorService pool = Executors.newFixedThreadPool(SCAN_THREADS)) {
@@ -92,9 +94,12 @@ final class QueryCosts {
 
   private void measureAll(Executor pool) {
     List<String> queries =
-        ParsedStatement.parseAll(Database.example("queries.sql")).stream().map(ParsedStatement::text).toList();
+        ParsedStatement.parseAll(Database.example("queries.sql")).stream()
+            .map(ParsedStatement::text)
+            .toList();
     Supplier<String> item = () -> Integer.toString(random.nextInt(items));
-    Supplier<String> basket = () -> Stream.generate(item).limit(8).collect(Collectors.joining(",", "{", "}"));
+    Supplier<String> basket =
+        () -> Stream.generate(item).limit(8).collect(Collectors.joining(",", "{", "}"));
     Supplier<String> seller = () -> Integer.toString(random.nextInt(SELLERS));
     // All queries run before the last round, so that it meets code compiled for the whole mix.
     for (int round = 0; round < 3; round++) {
@@ -112,7 +117,8 @@ final class QueryCosts {
     }
   }
 
-  private void measure(String name, String sql, Access access, int runs, List<Supplier<String>> parameters) {
+  private void measure(
+      String name, String sql, Access access, int runs, List<Supplier<String>> parameters) {
     Client client = new Client(database);
     Client.Prepared prepared = client.prepare(sql);
     List<QueryContext> contexts =
@@ -172,7 +178,8 @@ final class QueryCosts {
 
     @Override
     public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
-      return CompletableFuture.supplyAsync(() -> database.requests.read(request, readers[shard]), executor);
+      return CompletableFuture.supplyAsync(
+          () -> database.requests.read(request, readers[shard]), executor);
     }
   }
 }
