@@ -23,7 +23,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Prints what a query's join and top-N cost with the views' operators, and with its own. */
 final class JoinPrototypes {
-  private static final List<SqlType> TYPES = List.of(SqlType.BIGINT, SqlType.BIGINT, SqlType.BIGINT);
+  private static final List<SqlType> TYPES =
+      List.of(SqlType.BIGINT, SqlType.BIGINT, SqlType.BIGINT);
   private static final Relation.Virtual LEFT = table(1000);
   private static final Relation.Virtual RIGHT = table(1001);
   private static final Catalog CATALOG = new Catalog(1, 1002, List.of(LEFT, RIGHT));
@@ -33,22 +34,46 @@ final class JoinPrototypes {
 
   public static void main(String[] args) {
     Rel left = new Rel.Scan(LEFT.id(), TYPES);
-    Rel.Join join = new Rel.Join(Rel.JoinKind.INNER, left, new Rel.Scan(RIGHT.id(), TYPES), List.of(0), List.of(0), false, null);
-    Rel.TopN top = new Rel.TopN(left, List.of(0), List.of(new SortKey(1, true, true)), Rel.Ranking.ROW_NUMBER, 0, 3, true);
+    Rel.Join join =
+        new Rel.Join(
+            Rel.JoinKind.INNER,
+            left,
+            new Rel.Scan(RIGHT.id(), TYPES),
+            List.of(0),
+            List.of(0),
+            false,
+            null);
+    Rel.TopN top =
+        new Rel.TopN(
+            left,
+            List.of(0),
+            List.of(new SortKey(1, true, true)),
+            Rel.Ranking.ROW_NUMBER,
+            0,
+            3,
+            true);
     TableId first = new TableId(LEFT.id(), 0, true);
-    Operator viewJoin = new JoinOperator(join, first, new TableId(RIGHT.id(), 0, true), (_, _, _) -> {});
+    Operator viewJoin =
+        new JoinOperator(join, first, new TableId(RIGHT.id(), 0, true), (_, _, _) -> {});
     Operator viewTop = new TopNOperator(top, first);
     for (int round = 0; round < 3; round++) {
       compare("join 24 x 1", join, viewJoin, List.of(rows(24, 1), rows(1, 1)), 100_000);
-      compare("join 500000 x 1000", join, viewJoin, List.of(rows(500_000, 1000), rows(1000, 1000)), 2);
+      compare(
+          "join 500000 x 1000", join, viewJoin, List.of(rows(500_000, 1000), rows(1000, 1000)), 2);
       compare("top 3 of 30000 in 100 parts", top, viewTop, List.of(rows(30_000, 100)), 30);
     }
   }
 
-  private static void compare(String name, Rel plan, Operator operator, List<Batch> inputs, int runs) {
+  private static void compare(
+      String name, Rel plan, Operator operator, List<Batch> inputs, int runs) {
     PreparedQuery query = new PlannedQuery(plan, CATALOG, QueryMemory.OF_PROCESS);
     QueryContext context =
-        new QueryContext(new Vector[0], new OneShard(new HeapShard()), 0, 0, List.of(),
+        new QueryContext(
+            new Vector[0],
+            new OneShard(new HeapShard()),
+            0,
+            0,
+            List.of(),
             table -> CompletableFuture.completedFuture(inputs.get(table.id().value() - 1000)));
     long start = System.nanoTime();
     for (int run = 0; run < runs; run++) {
@@ -62,7 +87,8 @@ final class JoinPrototypes {
         }
       }
     }
-    System.out.printf("%-30s views' %10.1f us, own %10.1f us, difference in rows %d%n",
+    System.out.printf(
+        "%-30s views' %10.1f us, own %10.1f us, difference in rows %d%n",
         name, (middle - start) / 1e3 / runs, (System.nanoTime() - middle) / 1e3 / runs, seen);
   }
 
@@ -78,6 +104,7 @@ final class JoinPrototypes {
   }
 
   private static Relation.Virtual table(int id) {
-    return new Relation.Virtual(new RelationId(id), "t" + id, TYPES.stream().map(type -> new Column("c", type)).toList());
+    return new Relation.Virtual(
+        new RelationId(id), "t" + id, TYPES.stream().map(type -> new Column("c", type)).toList());
   }
 }
