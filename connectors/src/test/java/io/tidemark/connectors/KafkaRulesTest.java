@@ -93,6 +93,25 @@ class KafkaRulesTest {
   }
 
   @Test
+  void batchesLargerThanAPartitionsShareOfAFetchAreReadWhileOthersWait() {
+    int partitions = 24;
+    TestTopic topic = create("large", partitions, Map.of());
+    var producer = topic.producer(Map.of());
+    String padded = "{\"n\": 1, \"padding\": \"" + "x".repeat(600_000) + "\"}";
+    for (int i = 0; i < 3 * partitions; i++) {
+      var _ = producer.send(new ProducerRecord<>(topic.name, i % partitions, "", padded));
+    }
+    producer.flush();
+    for (int partition = 0; partition < partitions; partition++) {
+      topic.seek(partition, 0);
+      topic.reader.limit(partition, partition % 2 == 0 ? 0 : SourceReader.UNLIMITED);
+    }
+    topic.readUntil(() -> topic.numbers().size() == 3 * partitions / 2);
+    assertThat(topic.reader.position(0)).isZero();
+    assertThat(topic.reader.position(1)).isEqualTo(3);
+  }
+
+  @Test
   void abortedTransactionsAreLeftOutAndThePositionPassesTheLastMarker() {
     TestTopic topic = create("aborted", 1, Map.of());
     var first = topic.transactionalProducer("first");

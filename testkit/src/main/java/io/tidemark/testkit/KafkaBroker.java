@@ -3,9 +3,7 @@ package io.tidemark.testkit;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,14 +48,8 @@ public final class KafkaBroker implements AutoCloseable {
 
   /** Starts a small broker on free ports, and returns once it serves clients. */
   public static KafkaBroker start(Path dir) {
-    Options options;
-    try (ServerSocket first = freePort();
-        ServerSocket second = freePort()) {
-      options = new Options(dir, first.getLocalPort(), second.getLocalPort(), 512, null, Map.of());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return start(options);
+    int port = FreePorts.range(2);
+    return start(new Options(dir, port, port + 1, 512, null, Map.of()));
   }
 
   /** Starts a broker, with the topics that its folder already holds. */
@@ -139,10 +131,6 @@ public final class KafkaBroker implements AutoCloseable {
   public void close() {
     kill();
     Runtime.getRuntime().removeShutdownHook(exitHook);
-  }
-
-  private static ServerSocket freePort() throws IOException {
-    return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
   }
 
   private Path output() {

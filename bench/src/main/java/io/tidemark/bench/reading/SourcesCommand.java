@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -26,7 +27,6 @@ import picocli.CommandLine.Option;
 public final class SourcesCommand implements Callable<Integer> {
   private static final int PARTITIONS = 64;
   private static final int LANE_PARTITIONS = 8;
-  private static final long KAFKA_LAG_MILLIS = 200;
   private static final long ROUND_MILLIS = 3000;
 
   @Option(names = "--rate", description = "Events per second, in all. Default: 2500000.")
@@ -70,15 +70,15 @@ public final class SourcesCommand implements Callable<Integer> {
                 brokers,
                 "topic",
                 stream.sqlName());
+    AtomicLong readMillis = new AtomicLong();
     try (EventLoad events = EventLoad.start(marketplace, brokers);
         Lane lane = new Lane(connectors, LANE_PARTITIONS, options)) {
       Cost.print(
           "fetch and decode, as events arrive",
           () -> {
-            long writtenMillis = System.currentTimeMillis() - events.behindMillis();
-            return lane.read(
-                Offsets.dueBy(schedule, writtenMillis - KAFKA_LAG_MILLIS),
-                Offsets.dueBy(schedule, writtenMillis + ROUND_MILLIS));
+            Offsets from = Offsets.dueBy(schedule, readMillis.get());
+            readMillis.set(System.currentTimeMillis() + ROUND_MILLIS);
+            return lane.read(from, Offsets.dueBy(schedule, readMillis.get()));
           });
       System.out.println("The producer is " + events.behindMillis() + " ms behind");
       Offsets end = Offsets.dueBy(schedule, events.finish());

@@ -73,8 +73,7 @@ final class Fetcher implements AutoCloseable {
 
   /** Takes in the answers that have come, and asks for more. */
   void poll(List<PartitionBuffer> partitions) throws UnreadableLog {
-    if (clock.nanos() - lastPollNanos < QUIET_NANOS
-        && partitions.stream().noneMatch(PartitionBuffer::hasUnfetched)) {
+    if (clock.nanos() - lastPollNanos < QUIET_NANOS && areCaughtUp(partitions)) {
       return;
     }
     lastPollNanos = clock.nanos();
@@ -100,6 +99,10 @@ final class Fetcher implements AutoCloseable {
   @Override
   public void close() {
     link.close();
+  }
+
+  private static boolean areCaughtUp(List<PartitionBuffer> partitions) {
+    return partitions.stream().allMatch(PartitionBuffer::isCaughtUp);
   }
 
   private boolean isSameTopic(Layout layout, List<PartitionBuffer> partitions)
@@ -168,7 +171,7 @@ final class Fetcher implements AutoCloseable {
                 ApiKeys.FETCH.latestVersion(),
                 FetchRequest.CONSUMER_REPLICA_ID,
                 /* replicaEpoch= */ -1,
-                MAX_WAIT_MILLIS,
+                areCaughtUp(partitions) ? MAX_WAIT_MILLIS : 0,
                 MIN_FETCH_BYTES,
                 wanted)
             .isolationLevel(IsolationLevel.READ_COMMITTED)

@@ -63,8 +63,9 @@ final class PartitionBuffer {
     return fetchOffset;
   }
 
-  boolean hasUnfetched() {
-    return fetchOffset < stableEnd;
+  /** Returns whether the last answer reached the log's end, so that a fetch may as well wait. */
+  boolean isCaughtUp() {
+    return stableEnd != NO_ANSWER && fetchOffset >= stableEnd;
   }
 
   int bufferedBytes() {
@@ -126,7 +127,7 @@ final class PartitionBuffer {
     if (!batches.isEmpty()) {
       return new Backlog(stableEnd - position, batches.getFirst().baseTimestamp());
     }
-    return hasUnfetched()
+    return fetchOffset < stableEnd
         ? new Backlog(stableEnd - fetchOffset, lastMillis)
         : new Backlog(0, SourceReader.UNLIMITED);
   }
