@@ -21,7 +21,7 @@ final class IntervalText {
   private static final Pattern PART =
       Pattern.compile(
           ("\\s*(?<sign>[+-]?)\\s*(?:(?<hours>\\d{1,19}):(?<minutes>\\d\\d?)(?::(?<seconds>%s))?"
-                  + "|(?<years>\\d{1,9})-(?<months>\\d\\d?)|(?<amount>%s)\\s*(?<unit>[a-z]*))[\\s,]*")
+                  + "|(?<years>\\d{1,9})-(?<months>\\d\\d?)(?![\\d-])|(?<amount>%s)(?!-)\\s*(?<unit>[a-z]*))[\\s,]*")
               .formatted(NUMBER, NUMBER));
   private static final Pattern ISO =
       Pattern.compile(

@@ -7,6 +7,8 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -163,10 +165,7 @@ final class NumberText {
     }
     String sign = Math.copySign(1, value) < 0 ? "-" : "";
     boolean real = type.kind() == SqlType.Kind.REAL;
-    double size = Math.abs(value);
-    BigDecimal shortest =
-        new BigDecimal(real ? Float.toString((float) size) : Double.toString(size))
-            .stripTrailingZeros();
+    BigDecimal shortest = shortestDigits(Math.abs(value), real);
     int exponent = shortest.precision() - shortest.scale() - 1;
     if (exponent >= -4 && exponent < (real ? 6 : 15)) {
       return sign + shortest.toPlainString();
@@ -177,6 +176,32 @@ final class NumberText {
         sign,
         shortest.movePointLeft(exponent).stripTrailingZeros().toPlainString(),
         exponent);
+  }
+
+  /**
+   * Corrects two ways in which Java's digits differ from PostgreSQL's: Java accepts a decimal that
+   * lies exactly between two values, and it gives the smallest values two digits where one will do.
+   */
+  private static BigDecimal shortestDigits(double size, boolean real) {
+    BigDecimal digits =
+        new BigDecimal(real ? Float.toString((float) size) : Double.toString(size))
+            .stripTrailingZeros();
+    double gap = real ? Math.ulp((float) size) : Math.ulp(size);
+    if (size == 0 || (gap <= 1 && size >= (real ? Float.MIN_NORMAL : Double.MIN_NORMAL))) {
+      return digits;
+    }
+    BigDecimal exact = new BigDecimal(size);
+    BigDecimal halfGap = new BigDecimal(gap).divide(BigDecimal.TWO);
+    for (int precision = digits.precision() == 2 ? 1 : digits.precision(); ; precision++) {
+      BigDecimal rounded =
+          precision == digits.precision()
+              ? digits
+              : exact.round(new MathContext(precision, RoundingMode.HALF_EVEN));
+      boolean readsBack = (real ? rounded.floatValue() : rounded.doubleValue()) == size;
+      if (readsBack && rounded.subtract(exact).abs().compareTo(halfGap) < 0) {
+        return rounded.stripTrailingZeros();
+      }
+    }
   }
 
   private static SqlException outOfRange(String prefix, SqlType type, String text) {
