@@ -20,7 +20,7 @@ public record Fingerprint(Template template, List<String> values) {
   /** One SELECT with parameters. A lifted string has the type UNKNOWN, as its literal had. */
   public record Template(String sql, List<SqlType> parameterTypes) {}
 
-  /** Returns nothing unless the text is one short SELECT without parameters. Never throws. */
+  /** Returns nothing unless the text is one short SELECT without parameters or OVER. */
   public static Optional<Fingerprint> of(String sql) {
     if (sql.length() > MAX_LENGTH) {
       return Optional.empty();

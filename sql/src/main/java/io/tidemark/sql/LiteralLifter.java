@@ -33,7 +33,8 @@ final class LiteralLifter {
       return Optional.empty();
     }
     while (lexer.kind() != Lexer.Kind.END && !lexer.is(";")) {
-      if (lexer.kind() == Lexer.Kind.PARAMETER) {
+      // A constant that is compared with a row's place becomes the ranking's limit.
+      if (lexer.kind() == Lexer.Kind.PARAMETER || lexer.is("over")) {
         return Optional.empty();
       }
       step();

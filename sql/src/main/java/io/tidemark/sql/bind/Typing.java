@@ -43,8 +43,13 @@ public final class Typing {
     List<SqlType> types = Exprs.types(arguments);
     Signature signature =
         SessionFunctions.resolve(name, types).orElseGet(() -> Functions.resolve(name, types));
+    // Not only implicit casts: || takes any value as text.
     List<Expr> converted =
-        Streams.zip(arguments.stream(), signature.parameters().stream(), this::implicit).toList();
+        Streams.zip(
+                arguments.stream(),
+                signature.parameters().stream(),
+                (value, type) -> convert(value, type, CastContext.ASSIGNMENT))
+            .toList();
     return new Expr.Call(name, converted, signature.result());
   }
 

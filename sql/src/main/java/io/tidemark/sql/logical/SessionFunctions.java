@@ -15,17 +15,22 @@ public final class SessionFunctions {
 
   private static final Map<String, Signature> SIGNATURES =
       Map.of(
-          "version", TEXT,
-          "current_database", TEXT,
-          "current_schema", TEXT,
-          "current_user", TEXT,
-          "current_setting", new Signature(List.of(SqlType.TEXT), SqlType.TEXT),
-          "current_timestamp", new Signature(List.of(), SqlType.TIMESTAMPTZ),
-          "pin_epoch", new Signature(List.of(), SqlType.BIGINT),
-          "release_epoch", new Signature(List.of(SqlType.BIGINT), SqlType.BOOLEAN),
+          "version",
+          TEXT,
+          "current_database",
+          TEXT,
+          "current_schema",
+          TEXT,
+          "current_user",
+          TEXT,
+          "current_setting",
+          new Signature(List.of(SqlType.TEXT), SqlType.TEXT),
+          "pin_epoch",
+          new Signature(List.of(), SqlType.BIGINT),
+          "release_epoch",
+          new Signature(List.of(SqlType.BIGINT), SqlType.BOOLEAN),
           "wait_for_offset",
-              new Signature(
-                  List.of(SqlType.TEXT, SqlType.INTEGER, SqlType.BIGINT), SqlType.BOOLEAN));
+          new Signature(List.of(SqlType.TEXT, SqlType.INTEGER, SqlType.BIGINT), SqlType.BOOLEAN));
 
   private SessionFunctions() {}
 

@@ -10,7 +10,7 @@ public final class Limits {
   static final int BRACKET_DEPTH = 64;
 
   /** Levels of the parse tree. A bracket takes five or more, and an operator in a chain one. */
-  static final int TREE_DEPTH = 400;
+  private static final int TREE_DEPTH = 400;
 
   /** Expression nodes once shorthands, common tables and subqueries are written out. */
   public static final int EXPRESSION_NODES = 1_000_000;
@@ -24,6 +24,12 @@ public final class Limits {
   public static final int PARAMETERS = 65_535;
 
   private Limits() {}
+
+  static void checkTreeDepth(int depth) {
+    if (depth > TREE_DEPTH) {
+      throw tooComplex("it nests more than " + TREE_DEPTH + " levels deep");
+    }
+  }
 
   public static SqlException tooComplex(String what) {
     return new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "statement is too complex: " + what);

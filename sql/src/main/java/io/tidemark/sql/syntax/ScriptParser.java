@@ -8,8 +8,6 @@ import io.tidemark.types.SqlState;
 import java.util.List;
 import java.util.Optional;
 import org.antlr.v4.runtime.BailErrorStrategy;
-import org.antlr.v4.runtime.CommonTokenStream;
-import org.antlr.v4.runtime.ListTokenSource;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.RecognitionException;
 import org.antlr.v4.runtime.Token;
@@ -52,17 +50,11 @@ public final class ScriptParser {
 
   /** A chain of operators grows the tree without making the parser recurse. */
   private static void checkHeight(ParserRuleContext rule, int depth) {
-    checkDepth(depth);
+    Limits.checkTreeDepth(depth);
     for (int i = 0; i < rule.getChildCount(); i++) {
       if (rule.getChild(i) instanceof ParserRuleContext child) {
         checkHeight(child, depth + 1);
       }
-    }
-  }
-
-  private static void checkDepth(int depth) {
-    if (depth > Limits.TREE_DEPTH) {
-      throw Limits.tooComplex("it nests more than " + Limits.TREE_DEPTH + " levels deep");
     }
   }
 
@@ -77,26 +69,5 @@ public final class ScriptParser {
             : "at or near \"%s\""
                 .formatted(sql.substring(offending.getStartIndex(), offending.getStopIndex() + 1));
     return new SqlException(SqlState.SYNTAX_ERROR, "syntax error " + place);
-  }
-
-  private static final class BoundedParser extends SqlParser {
-    BoundedParser(List<Token> tokens) {
-      super(new CommonTokenStream(new ListTokenSource(tokens)));
-    }
-
-    /** Every cycle of the grammar passes through one of its left-recursive rules, or a join. */
-    @Override
-    public void enterRecursionRule(ParserRuleContext rule, int state, int index, int precedence) {
-      checkDepth(_precedenceStack.size());
-      super.enterRecursionRule(rule, state, index, precedence);
-    }
-
-    @Override
-    public void enterRule(ParserRuleContext rule, int state, int index) {
-      if (index == RULE_join) {
-        checkDepth(rule.depth());
-      }
-      super.enterRule(rule, state, index);
-    }
   }
 }

@@ -139,12 +139,25 @@ final class CallBinder {
 
   private Expr sessionValue(String keyword) {
     return switch (keyword) {
+      case "current_timestamp" -> function("now", List.of());
       case "current_date" -> typing.cast(function("now", List.of()), SqlType.DATE);
       case "localtimestamp" -> typing.cast(function("now", List.of()), SqlType.TIMESTAMP);
       case "current_catalog" -> function("current_database", List.of());
       case "user", "current_role", "session_user" -> function("current_user", List.of());
       default -> function(keyword, List.of());
     };
+  }
+
+  /** The session's zone is always UTC, so in UTC this is a cast to the other kind of timestamp. */
+  Expr atTimeZone(Expr time, Expr zone) {
+    if (!(zone instanceof Expr.Literal name && "utc".equalsIgnoreCase(name.text()))) {
+      throw SqlException.unsupported("AT TIME ZONE with any zone but 'UTC'");
+    }
+    if (time.type().equals(SqlType.TIMESTAMP)) {
+      return typing.cast(time, SqlType.TIMESTAMPTZ);
+    }
+    return typing.cast(
+        typing.argument(time, SqlType.TIMESTAMPTZ, "AT TIME ZONE"), SqlType.TIMESTAMP);
   }
 
   private Expr substring(SubstringContext substring) {

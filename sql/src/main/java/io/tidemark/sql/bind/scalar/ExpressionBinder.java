@@ -124,7 +124,8 @@ public final class ExpressionBinder {
               .orElseGet(() -> typing.call(prefix.operator.getText(), bind(prefix.value())));
       case InfixContext infix ->
           typing.call(infix.operator.getText(), bind(infix.value(0)), bind(infix.value(1)));
-      case AtTimeZoneContext at -> typing.call("timezone", bind(at.value(1)), bind(at.value(0)));
+      case AtTimeZoneContext at ->
+          new CallBinder(this).atTimeZone(bind(at.value(0)), bind(at.value(1)));
       case CollateContext collate -> collate(collate);
       default -> throw Errors.unknownRule(value);
     };
