@@ -1,0 +1,12 @@
+CREATE TABLE t (a integer, b integer, c text);
+INSERT INTO t VALUES (1, 1, 'x'), (1, 2, 'y'), (2, NULL, 'x'), (NULL, 3, NULL), (3, 0, 'z'), (3, 0, 'z'), (NULL, NULL, 'w');
+CREATE TABLE u (a integer, b bigint, d numeric(6, 2));
+INSERT INTO u VALUES (1, 1, 1.5), (2, 2, NULL), (2, 3, 2.25), (4, NULL, -1), (NULL, 1, 0);
+CREATE TABLE v (a integer, b integer);
+INSERT INTO v VALUES (0, 1), (1, 1), (2, 3), (3, NULL);
+CREATE TABLE nothing (a integer, b integer);
+CREATE TABLE item (id bigint PRIMARY KEY, name varchar(5) NOT NULL, ok boolean, at timestamptz, weight real, tag uuid);
+INSERT INTO item VALUES
+  (1, 'lamp', true, '2026-01-01 10:30:00+00', 1.5, 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'),
+  (2, 'desk', false, '2026-02-03 04:05:06+00', 20, NULL),
+  (3, 'a_b', NULL, NULL, NULL, NULL);
