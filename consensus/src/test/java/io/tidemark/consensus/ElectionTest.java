@@ -2,6 +2,7 @@ package io.tidemark.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.consensus.wire.Message;
 import io.tidemark.fakes.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -68,6 +69,28 @@ class ElectionTest {
 
     cluster.awaitHealth(SECOND);
     assertThat(cluster.elections).isEqualTo(1);
+  }
+
+  @Test
+  void theVoterWithTheBestLogWinsThoughItsTermIsOld() {
+    var cluster = TestCluster.running(6, 3);
+    var network = cluster.simulation.network();
+    SimulatedNode first = cluster.leader();
+    SimulatedNode behind = cluster.followers().getFirst();
+    SimulatedNode second = cluster.followers().getLast();
+    network.dropIf(sent ->
+        sent.to().equals(behind.id())
+            && (sent.message() instanceof Message.Append
+                || sent.message() instanceof Message.Install));
+    cluster.simulation.runFor(SECOND);
+    network.isolate(List.of(first.id()));
+    // Each term that the second wins and cannot use raises the term of the one behind.
+    cluster.simulation.runFor(SECOND.multipliedBy(5));
+
+    second.crash();
+    network.heal();
+
+    cluster.awaitHealth(SECOND.multipliedBy(2));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.tidemark.consensus.raft;
 
 import io.microraft.RaftEndpoint;
+import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import io.tidemark.consensus.log.LogStore;
@@ -38,6 +39,10 @@ final class Gate implements Transport {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage outgoing) {
+    if (outgoing instanceof InstallSnapshotRequest install && !install.isSenderLeader()) {
+      // Its receiver would acknowledge it to a leader, and there may be none.
+      return;
+    }
     NodeId to = Member.nodeOf(target);
     Message.Raft message = translator.toWire(to, outgoing);
     switch (message) {

@@ -151,7 +151,6 @@ final class Translator {
     return new Message.Install(
         request.getTerm(),
         request.getFlowControlSequenceNumber(),
-        request.isSenderLeader(),
         new Position(request.getSnapshotTerm(), request.getSnapshotIndex()),
         chunk == null ? null : (byte[]) chunk.getOperation());
   }
@@ -178,7 +177,7 @@ final class Translator {
         .setSender(sender)
         .setTerm(install.term())
         .setFlowControlSequenceNumber(install.sequence())
-        .setSenderLeader(install.fromLeader())
+        .setSenderLeader(true)
         .setSnapshotTerm(install.position().term())
         .setSnapshotIndex(install.position().index())
         .setTotalSnapshotChunkCount(1)

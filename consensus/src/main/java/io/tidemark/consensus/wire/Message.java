@@ -57,8 +57,7 @@ public sealed interface Message {
   record NotAppended(int term, long sequence, long expectedIndex) implements Raft {}
 
   /** Offers a snapshot, or with its state, delivers it. */
-  record Install(
-      int term, long sequence, boolean fromLeader, Position position, byte @Nullable [] state)
+  record Install(int term, long sequence, Position position, byte @Nullable [] state)
       implements Raft {}
 
   record AskSnapshot(int term, long sequence, long index) implements Raft {}

@@ -1,0 +1,68 @@
+# The Raft library: MicroRaft, not Ratis
+
+## The problem
+
+One log record commits each epoch, so the log sets a floor under freshness and under the time that a
+failover takes. We need 10 to 20 records a second of a few kB, a new leader within about 0.7 s, the
+[restart rule](restart-rule.md), and production code that runs in the seeded simulation.
+
+The starting design preferred Ratis, because MicroRaft's timeouts are whole seconds.
+
+## The trial
+
+Commit a311c20 holds it, in `trials/raft`; the next commit removes it. Three processes on loopback
+commit a record of 3,000 bytes every 50 ms, with fsync. Ratis 3.3.0 runs on gRPC with election
+timeouts of 350 to 500 ms, and is otherwise untuned. MicroRaft 0.9 runs as the `consensus` module,
+with a timeout of 400 ms. The three columns ran at the same time, on a busy machine with 32 cores
+(load average about 9).
+
+"With the rule" on Ratis means that a restarted process commits a fresh record through a Raft client
+before it starts its server. We found no public way to run a Ratis voter that does not vote.
+
+| | Ratis | Ratis with the rule | MicroRaft with the rule |
+| --- | --- | --- | --- |
+| commit, median of about 295 | 4.0 ms | 4.1 ms | 2.2 ms |
+| SIGKILL of the leader to the next commit: best / median / worst of 20 | 501 / 726 / 825 ms | 505 / 691 / 893 ms | 428 / 462 / 507 ms |
+| process start to caught up, median of 20 | 2.8 s | 3.3 s | 1.0 s |
+| a follower returns with an old disk (one try) | not caught up in 15 s | 4.4 s | 0.7 s |
+| a follower returns with an empty disk (one try) | 2.8 s | not caught up in 15 s | 0.8 s |
+| all killed; one disk is old, one voter is behind, the third starts 15 s late (three tries) | commits without the third; **39 records lost** each time | never commits again | waits for the third; none lost |
+| threads in the leader's process | 79 | 81 | 37 |
+| size of the library's jars | 20 MB | 20 MB | 0.2 MB |
+
+We did not find out why Ratis left a follower behind in two of the four single tries. The last
+scenario would need the rule's second half on Ratis, which means reading and exchanging its segment
+files before its server starts. That was beyond the trial's time.
+
+## The choice
+
+MicroRaft. Its clock, executor, transport and store are all ours, so it runs in the simulation, and
+a voter can be started from any log that we hand it. Ratis has its own threads, clock and files.
+
+The price is an adapter (`consensus/raft`) that calls a few public methods of MicroRaft's `impl`
+package, all from `RaftEngine`, and recognises four of its task classes, in `LoopExecutor`. An
+upgrade must pass the simulation again, at many seeds.
+
+| What MicroRaft 0.9 does | What the adapter does |
+| --- | --- |
+| Counts timeouts in seconds | Runs its clock 20 times too fast, and stops it while the loop is stalled |
+| Syncs on its own thread, so a slow disk silences a leader | Syncs on another loop, and holds back votes and acknowledgements, not requests or heartbeats |
+| Raises a losing candidate's term again and again | Sends the candidate back to pre-votes, with a limit that doubles |
+| Ignores the term in a refused pre-vote, so two survivors can block each other for ever | Adopts that term. `ElectionTest` has the case, and fails without this |
+| Acknowledges a deposed leader's snapshot to a leader that may not exist | Drops such snapshots. A search of 30,000 simulated runs logged this 53 times |
+| Logs a state machine's exception and goes on | Halts the node |
+
+## A wrong guess
+
+We expected pre-votes to make split votes rare. The third seed of the failover test took over 700 ms.
+MicroRaft checks for a dead leader on a fixed period, so voters that start together stay in step and
+stand at the same moment. That period now has jitter, and a candidate that is refused gives up early.
+
+Simulated time from the leader's crash to the next commit, over 5,000 seeds each:
+
+| voters | each write waits | median | 99th percentile | worst |
+| --- | --- | --- | --- | --- |
+| 3 | up to 0.1 ms | 433 ms | 497 ms | 618 ms |
+| 3 | up to 20 ms | 476 ms | 539 ms | 647 ms |
+| 5 | up to 0.1 ms | 430 ms | 475 ms | 534 ms |
+| 5 | up to 20 ms | 467 ms | 519 ms | 581 ms |
