@@ -26,7 +26,7 @@ before it starts its server. We found no public way to run a Ratis voter that do
 | process start to caught up, median of 20 | 2.8 s | 3.3 s | 1.0 s |
 | a follower returns with an old disk (one try) | not caught up in 15 s | 4.4 s | 0.7 s |
 | a follower returns with an empty disk (one try) | 2.8 s | not caught up in 15 s | 0.8 s |
-| all killed; one disk is old, one voter is behind, the third starts 15 s late (three tries) | commits without the third; **39 records lost** each time | never commits again | waits for the third; none lost |
+| all killed; one disk is old, one voter is behind, the third starts 15 s late (three tries) | commits without the third; **39 records lost** each time | no commit in 15 s with all three back | waits for the third; none lost |
 | threads in the leader's process | 79 | 81 | 37 |
 | size of the library's jars | 20 MB | 20 MB | 0.2 MB |
 

@@ -33,7 +33,7 @@ It then writes what it collected to a new file, and only then starts Raft from i
 | Trust a disk that has the right ids and checksums | An old copy has them too |
 | Rejoin under a new identity, through a membership change | Needs a quorum, so it cannot follow a power cut |
 | Run Raft, but filter out its votes and acknowledgements | MicroRaft never moves back below a follower's match index, so an empty follower would stay empty |
-| Proof 2 alone | On Ratis the cluster never committed again after all nodes were killed |
+| Proof 2 alone | After a power cut no quorum exists to commit the record. On Ratis nothing was committed in 15 s |
 | Proof 1 alone | Five voters could not restart one while another is down |
 | Reports from a majority instead of from all | Planted as a bug, it failed 228 of 1,000 seeds with three voters and 63 with five |
 
