@@ -36,7 +36,7 @@ public final class Executions {
     return switch (plan.statement()) {
       case Statement.Query _ when plan.calls().isEmpty() ->
           new Reading(Reads.open(session, planning, parameters));
-      case Statement.Query _ -> ClusterCalls.start(session, planning, parameters);
+      case Statement.Query _ -> SessionCalls.start(session, planning, parameters);
       case Statement.CopyOut copy -> {
         CopyWriter writer = new CopyWriter(CopyOptions.of(copy.options()), copy.query().columns());
         yield new CopyingOut(Reads.open(session, planning, parameters), writer);

@@ -14,21 +14,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns those of its result, or null if it returns no rows
  * @param query yields its rows, if it is a SELECT or COPY TO
- * @param calls what it does to the cluster before that, as {@code pin_epoch()} does
+ * @param calls what it asks of the session before that, as {@code pin_epoch()} does
  */
 public record Plan(
     Statement statement,
     List<SqlType> parameterTypes,
     @Nullable List<Column> columns,
     @Nullable PreparedQuery query,
-    List<ClusterCall> calls) {
+    List<SessionCall> calls) {
 
   static Plan of(BoundStatement bound, Catalog catalog) {
     Statement statement = bound.statement();
     List<SqlType> types = bound.parameterTypes();
     return switch (statement) {
       case Statement.Query query -> {
-        ClusterCall.Extractor calls = new ClusterCall.Extractor(catalog, types.size());
+        SessionCall.Extractor calls = new SessionCall.Extractor(catalog, types.size());
         PreparedQuery rest = PreparedQuery.prepare(calls.extractFrom(query), catalog);
         yield new Plan(statement, types, query.columns(), rest, calls.found());
       }

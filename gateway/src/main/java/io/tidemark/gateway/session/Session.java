@@ -15,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
  * string or until Sync. BEGIN turns that into a block, which an error leaves failed until it ends.
  */
 public final class Session implements AutoCloseable {
+  public static final String USER_AND_DATABASE = "tidemark";
+
   private static final CompletableFuture<?> NOTHING_TO_DO = CompletableFuture.completedFuture(true);
 
   /** Where the session stands. */

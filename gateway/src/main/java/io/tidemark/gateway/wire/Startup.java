@@ -1,5 +1,6 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
 import io.tidemark.gateway.session.Settings;
 import io.tidemark.types.SqlException;
@@ -30,7 +31,6 @@ sealed interface Startup {
    * @param extensions the protocol's optional features that it names; none is supported
    */
   record Connect(int version, List<String> extensions, Settings settings) implements Startup {
-    private static final String ONLY_NAME = "tidemark";
     private static final Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([\\w-]+)=(\\S*)\\s*");
 
     private static Connect read(int version, Message message) {
@@ -57,9 +57,11 @@ sealed interface Startup {
     }
 
     private static void checkExists(String kind, String name, SqlState otherwise) {
-      if (!name.equals(ONLY_NAME)) {
+      if (!name.equals(Session.USER_AND_DATABASE)) {
         throw new SqlException(
-            otherwise, "%s \"%s\" does not exist; use \"%s\"".formatted(kind, name, ONLY_NAME));
+            otherwise,
+            "%s \"%s\" does not exist; use \"%s\""
+                .formatted(kind, name, Session.USER_AND_DATABASE));
       }
     }
 

@@ -11,17 +11,22 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A call of a function that acts on the cluster and has to wait for it, which no expression can.
- * The session makes the call, and gives the query its result as a further parameter.
+ * A call of a function that asks the session or waits for the cluster, which no expression can. The
+ * session makes the call, and gives the query its result as a further parameter.
  *
  * @param arguments yields one row
  */
-public record ClusterCall(Kind kind, PreparedQuery arguments, SqlType resultType) {
+public record SessionCall(Kind kind, PreparedQuery arguments, SqlType resultType) {
   /** The functions, by their names in upper case. */
   public enum Kind {
     PIN_EPOCH,
     RELEASE_EPOCH,
-    WAIT_FOR_OFFSET
+    WAIT_FOR_OFFSET,
+    CURRENT_SETTING,
+    CURRENT_DATABASE,
+    CURRENT_SCHEMA,
+    CURRENT_USER,
+    VERSION
   }
 
   /**
@@ -31,14 +36,14 @@ public record ClusterCall(Kind kind, PreparedQuery arguments, SqlType resultType
   static final class Extractor {
     private final Catalog catalog;
     private final int firstParameter;
-    private final List<ClusterCall> found = new ArrayList<>();
+    private final List<SessionCall> found = new ArrayList<>();
 
     Extractor(Catalog catalog, int firstParameter) {
       this.catalog = catalog;
       this.firstParameter = firstParameter;
     }
 
-    List<ClusterCall> found() {
+    List<SessionCall> found() {
       return List.copyOf(found);
     }
 
@@ -71,7 +76,7 @@ public record ClusterCall(Kind kind, PreparedQuery arguments, SqlType resultType
     private Expr replaceCall(String function, List<Expr> arguments, SqlType type) {
       for (Kind kind : Kind.values()) {
         if (kind.name().equalsIgnoreCase(function)) {
-          found.add(new ClusterCall(kind, rowOf(arguments), type));
+          found.add(new SessionCall(kind, rowOf(arguments), type));
           return new Expr.Parameter(firstParameter + found.size() - 1, type);
         }
       }

@@ -3,9 +3,10 @@ package io.tidemark.gateway.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Cluster;
-import io.tidemark.gateway.planning.ClusterCall;
+import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
+import io.tidemark.gateway.session.Setting;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
@@ -26,14 +27,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a SELECT that pins an epoch, releases one or waits for an offset. */
-final class ClusterCalls {
+/** Runs a SELECT that calls on its session, as to pin an epoch or to wait for an offset. */
+final class SessionCalls {
   private final Session session;
   private final Planning planning;
   private final Cluster cluster;
   private final List<Vector> parameters;
 
-  private ClusterCalls(Session session, Planning planning, Vector[] parameters) {
+  private SessionCalls(Session session, Planning planning, Vector[] parameters) {
     this.session = session;
     this.planning = planning;
     this.parameters = new ArrayList<>(List.of(parameters));
@@ -41,14 +42,19 @@ final class ClusterCalls {
   }
 
   static Execution start(Session session, Planning planning, Vector[] parameters) {
-    return new ClusterCalls(session, planning, parameters).goOn(planning.plan().calls().iterator());
+    List<SessionCall> calls = planning.plan().calls();
+    if (session.inBlock()
+        && calls.stream().noneMatch(call -> call.kind() == SessionCall.Kind.WAIT_FOR_OFFSET)) {
+      session.transaction().keep(planning.snapshot());
+    }
+    return new SessionCalls(session, planning, parameters).goOn(calls.iterator());
   }
 
-  private Execution goOn(Iterator<ClusterCall> calls) {
+  private Execution goOn(Iterator<SessionCall> calls) {
     if (!calls.hasNext()) {
       return new Reading(requireNonNull(planning.plan().query()).open(context()));
     }
-    ClusterCall call = calls.next();
+    SessionCall call = calls.next();
     Function<@Nullable Object, Execution> withResult =
         result -> {
           parameters.add(
@@ -64,13 +70,14 @@ final class ClusterCalls {
       case RELEASE_EPOCH -> Pending.after(cluster.release(number(arguments[0])), withResult::apply);
       case WAIT_FOR_OFFSET ->
           Pending.afterCancellable(waitForOffset(arguments), _ -> withResult.apply(true));
+      case CURRENT_SETTING -> withResult.apply(setting(Setting.named(text(arguments[0]))));
+      case CURRENT_DATABASE, CURRENT_USER -> withResult.apply(Session.USER_AND_DATABASE);
+      case CURRENT_SCHEMA -> withResult.apply(setting(Setting.SEARCH_PATH));
+      case VERSION -> withResult.apply("PostgreSQL " + setting(Setting.SERVER_VERSION));
     };
   }
 
   private CompletableFuture<Void> pin() {
-    if (session.inBlock()) {
-      session.transaction().keep(planning.snapshot());
-    }
     planning.holdEpoch();
     return cluster.pin(planning.snapshot());
   }
@@ -84,7 +91,7 @@ final class ClusterCalls {
     }
     planning.close();
     return cluster.waitForOffset(
-        ((BytesVector) arguments[0]).text(0), (int) number(arguments[1]), number(arguments[2]));
+        text(arguments[0]), (int) number(arguments[1]), number(arguments[2]));
   }
 
   /** Returns the one row of a query that reads no table, and so never has to wait. */
@@ -94,7 +101,7 @@ final class ClusterCalls {
       if (!(step instanceof Step.Rows(Batch batch))) {
         throw new InvariantViolation("a row of constants gave " + step);
       }
-      return Arrays.stream(batch.columns()).map(ClusterCalls::copyOfFirst).toArray(Vector[]::new);
+      return Arrays.stream(batch.columns()).map(SessionCalls::copyOfFirst).toArray(Vector[]::new);
     }
   }
 
@@ -106,6 +113,14 @@ final class ClusterCalls {
 
   private QueryContext context() {
     return Reads.context(planning.snapshot(), parameters.toArray(Vector[]::new));
+  }
+
+  private String setting(Setting setting) {
+    return session.variables().current().get(setting);
+  }
+
+  private static String text(Vector argument) {
+    return ((BytesVector) argument).text(0);
   }
 
   private static long number(Vector argument) {

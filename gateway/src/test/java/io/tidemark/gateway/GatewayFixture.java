@@ -1,0 +1,54 @@
+package io.tidemark.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.plan.Relation;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+
+/** A gateway over a fake cluster, with one client. Every test must leave no epoch held. */
+@Timeout(120)
+abstract class GatewayFixture {
+  final FakeCluster cluster = new FakeCluster();
+  Gateway gateway;
+  WireClient client;
+
+  @BeforeEach
+  void start() throws IOException {
+    InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    gateway = Gateway.start(cluster, anyPort, 1, GatewayFixture::validate);
+    client = connect();
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    client.close();
+    until(() -> cluster.holds.get() == 0);
+    gateway.close();
+  }
+
+  WireClient connect() throws IOException {
+    WireClient opened = new WireClient(gateway.address());
+    assertThat(opened.startup("tidemark").untilReady()).endsWith("ready I");
+    return opened;
+  }
+
+  static void until(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(2);
+    }
+  }
+
+  private static void validate(Relation.Source source) {
+    if (!"kafka".equals(source.options().get("connector"))) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "no such connector");
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package io.tidemark.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class TransactionTest extends GatewayFixture {
+  private static final String INSERT_1 = "INSERT INTO notes VALUES (1, 'a')";
+  private static final String INSERT_2 = "INSERT INTO notes VALUES (2, 'b')";
+  private static final String CREATE = "CREATE TABLE more (n int)";
+
+  @Test
+  void aBlockWritesOnceAtCommit() throws IOException {
+    client.query("BEGIN");
+    assertThat(client.query(INSERT_1)).containsExactly("INSERT 0 1", "ready T");
+    client.query(INSERT_2);
+    assertThat(cluster.writes).isEmpty();
+    assertThat(client.query("COMMIT")).containsExactly("COMMIT", "ready I");
+    assertThat(cluster.writes).hasSize(1);
+  }
+
+  @Test
+  void aStringAndAPipelineEachWriteOnce() throws IOException {
+    client.query(INSERT_1 + "; " + INSERT_2);
+    client.run(INSERT_1).run(INSERT_2).sync();
+    assertThat(cluster.writes).hasSize(2);
+  }
+
+  @Test
+  void aLaterErrorUndoesEarlierWrites() throws IOException {
+    assertThat(client.query(INSERT_1 + "; SELECT 1 / 0")).contains("ERROR 22012");
+    assertThat(client.run(INSERT_1).message('H').next()).isEqualTo("parsed");
+    assertThat(client.run("SELECT 1 / 0").sync()).contains("INSERT 0 1", "ERROR 22012");
+    assertThat(cluster.writes).isEmpty();
+  }
+
+  @Test
+  void aFailedBlockIgnoresAllButItsEnd() throws IOException {
+    client.query("BEGIN; " + INSERT_1);
+    assertThat(client.query("SELECT * FROM numbers")).containsExactly("ERROR 0A000", "ready E");
+    assertThat(client.query("SELECT 1")).containsExactly("ERROR 25P02", "ready E");
+    assertThat(client.query("COMMIT")).containsExactly("ROLLBACK", "ready I");
+    assertThat(cluster.writes).isEmpty();
+  }
+
+  @Test
+  void aFailedCommitGivesNoTagAndEndsTheBlock() throws IOException {
+    cluster.changeOutcome =
+        CompletableFuture.failedFuture(
+            new SqlException(SqlState.SERIALIZATION_FAILURE, "conflict"));
+    client.query("BEGIN; " + INSERT_1);
+    assertThat(client.query("COMMIT")).containsExactly("ERROR 40001", "ready I");
+    assertThat(client.query(INSERT_1 + "; " + INSERT_2))
+        .containsExactly("INSERT 0 1", "ERROR 40001", "ready I");
+  }
+
+  @Test
+  void cancellingAWriteThatWasSentLeavesItsOutcomeUnknown() throws Exception {
+    cluster.changeOutcome = new CompletableFuture<>();
+    client.message('Q', INSERT_1).send();
+    until(() -> cluster.writes.size() == 1);
+    client.cancel(client.cancelKey());
+    assertThat(client.untilReady()).containsExactly("ERROR 40003", "ready I");
+  }
+
+  @Test
+  void ddlInABlockHappensAtCommitOrNotAtAll() throws IOException {
+    assertThat(client.query("BEGIN; " + CREATE + "; ROLLBACK")).endsWith("ROLLBACK", "ready I");
+    assertThat(client.query("BEGIN; " + CREATE + "; " + INSERT_1))
+        .endsWith("ERROR 0A000", "ready E");
+    client.query("COMMIT");
+    assertThat(cluster.ddl).isEmpty();
+    client.query("BEGIN; " + CREATE + "; COMMIT");
+    assertThat(cluster.ddl).hasSize(1);
+  }
+
+  @Test
+  void ddlThatHasTakenEffectNeverSeemsToRollBack() throws IOException {
+    assertThat(client.query(CREATE + "; ROLLBACK"))
+        .containsExactly("CREATE TABLE", "ERROR 0A000 with detail", "ready I");
+    assertThat(client.query(CREATE + "; SELECT * FROM nothing"))
+        .contains("ERROR 42P01 with detail");
+    client.query(CREATE);
+    assertThat(client.query("ROLLBACK")).containsExactly("ROLLBACK", "ready I");
+  }
+
+  @Test
+  void aSourceWithBadOptionsNeverReachesTheCluster() throws IOException {
+    assertThat(client.query("CREATE SOURCE s (n int) WITH (connector = 'pigeon')"))
+        .containsExactly("ERROR 22023", "ready I");
+    assertThat(cluster.ddl).isEmpty();
+  }
+
+  @Test
+  void readOnlyLastsForItsBlock() throws IOException {
+    assertThat(client.query("BEGIN READ ONLY; " + INSERT_1)).endsWith("ERROR 25006", "ready E");
+    assertThat(client.query("ROLLBACK; " + INSERT_1)).endsWith("INSERT 0 1", "ready I");
+  }
+
+  @Test
+  void settingsFollowTransactions() throws IOException {
+    assertThat(client.query("SET application_name = 'a'")).contains("application_name=a");
+    client.query("BEGIN; SET application_name = 'b'; ROLLBACK");
+    assertThat(client.value("SHOW application_name")).isEqualTo("a");
+    client.query("BEGIN; SET LOCAL application_name = 'c'");
+    assertThat(client.value("SHOW application_name")).isEqualTo("c");
+    assertThat(client.query("COMMIT")).contains("application_name=a");
+    assertThat(client.query("SET TIME ZONE 'Europe/Berlin'")).startsWith("ERROR 0A000");
+    assertThat(client.query("SET colour = 'red'")).startsWith("ERROR 42704");
+  }
+}

@@ -1,0 +1,112 @@
+package io.tidemark.gateway.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tidemark.plan.Relation;
+import io.tidemark.types.Batch;
+import io.tidemark.types.Column;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+class CopyFormatTest {
+  private static final List<Column> COLUMNS =
+      List.of(new Column("a", SqlType.TEXT), new Column("b", SqlType.TEXT));
+  private static final Relation.Table TABLE =
+      new Relation.Table(new RelationId(1000), "t", COLUMNS, List.of(), List.of());
+  private static final Map<String, String> TEXT = Map.of();
+  private static final Map<String, String> CSV = Map.of("format", "csv");
+
+  @Test
+  void readsTheEscapesOfTextFormat() {
+    assertThat(read(TEXT, "\\N\t\\\\N\r\n\\101\\x42\\t\t\\q\n\\.\nignored"))
+        .containsExactly(null, "\\N", "AB\t", "q");
+  }
+
+  @Test
+  void csvTellsNullFromEmptyText() {
+    assertThat(read(CSV, ",\"\"\n\"a,\"\"\n\",x\"y\"z")).containsExactly(null, "", "a,\"\n", "xyz");
+  }
+
+  @Test
+  void namesTheLineThatIsWrong() {
+    assertThatThrownBy(() -> read(CSV, "a,b\nc\n"))
+        .hasMessage("missing data for column \"b\" (COPY t, line 2)");
+    assertThatThrownBy(() -> read(CSV, "a,b,c\n")).hasMessageStartingWith("extra data");
+    assertThatThrownBy(() -> read(CSV, "a,\"b\n")).hasMessageStartingWith("unterminated");
+  }
+
+  @Test
+  void readsBackWhatItWrote() {
+    Random random = new Random(1);
+    List<String> pieces =
+        List.of("", "a", "é", "\\", "N", ".", "\"", "'", ",", "\t", "\n", "\r", "|");
+    Map<String, String> odd =
+        Map.of(
+            "format",
+            "csv",
+            "quote",
+            "'",
+            "escape",
+            "\\",
+            "null",
+            "N",
+            "delimiter",
+            "|",
+            "header",
+            "true");
+    for (Map<String, String> options : List.of(TEXT, CSV, odd)) {
+      List<String> values = new ArrayList<>();
+      Vector[] columns = Batch.vectorsOf(TABLE.types());
+      for (int i = 0; i < 6000; i++) {
+        String text =
+            random.ints(3, 0, pieces.size()).mapToObj(pieces::get).collect(Collectors.joining());
+        values.add(random.nextInt(10) == 0 ? null : text);
+        TextFormat.parse(SqlType.TEXT, values.getLast(), columns[i % 2]);
+      }
+      assertThat(read(options, write(options, new Batch(columns, 3000)))).isEqualTo(values);
+    }
+  }
+
+  private static String write(Map<String, String> options, Batch rows) {
+    CopyWriter writer = new CopyWriter(CopyOptions.of(options), COLUMNS);
+    ByteBuf out = Unpooled.buffer();
+    if (writer.hasHeader()) {
+      writer.writeHeader(out);
+    }
+    for (int row = 0; row < rows.size(); row++) {
+      writer.writeRow(rows, row, out);
+    }
+    return new String(ByteBufUtil.getBytes(out), StandardCharsets.UTF_8);
+  }
+
+  /** Feeds the data one byte at a time, and returns all fields row by row. */
+  private static List<String> read(Map<String, String> options, String data) {
+    List<String> values = new ArrayList<>();
+    Consumer<Batch> sink =
+        batch -> {
+          for (int i = 0; i < 2 * batch.size(); i++) {
+            values.add(TextFormat.format(SqlType.TEXT, batch.column(i % 2), i / 2));
+          }
+        };
+    CopyReader reader = new CopyReader(CopyOptions.of(options), TABLE, List.of(0, 1), sink);
+    for (byte b : data.getBytes(StandardCharsets.UTF_8)) {
+      reader.read(new byte[] {b});
+    }
+    reader.finish();
+    return values;
+  }
+}
