@@ -238,6 +238,22 @@ final class Engine {
     return rows;
   }
 
+  /** Reads one column, with a decoder that wants no other. */
+  List<String> readColumn(String name, int column) {
+    StoredLayout layout = StoredLayout.of(catalog, relation(name).id());
+    BytesVector keys = new BytesVector();
+    BytesVector values = new BytesVector();
+    shards.forEach(
+        shard -> shard.scan(layout.table(), KeyRange.ALL, null, Integer.MAX_VALUE, keys, values));
+    BitSet wanted = new BitSet();
+    wanted.set(column);
+    Batch rows = layout.newDecoder(wanted).decode(keys, values);
+    return Rows.print(
+        Rows.of(
+            List.of(relation(name).types().get(column)),
+            new Batch(new Vector[] {rows.column(column)}, rows.size(), rows.weights())));
+  }
+
   /** Reads the rows whose key starts with these values, from the one shard that has them. */
   List<String> lookUp(String name, String... key) {
     StoredLayout layout = StoredLayout.of(catalog, relation(name).id());

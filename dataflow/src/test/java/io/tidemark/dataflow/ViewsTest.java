@@ -163,4 +163,22 @@ class ViewsTest {
     engine.delete("prices", "lamp,1.50").insert("prices", "desk,1.500").commit();
     assertThat(engine.lookUp("prices", "1.5")).containsExactly("desk,1.500");
   }
+
+  @Test
+  void aReadOfSomeColumnsPassesOverTheSetsOfTheOthers() {
+    view(
+        "v",
+        "SELECT n, count(DISTINCT k) AS a, sum(DISTINCT k) AS b, min(k), sum(f) AS c FROM t GROUP BY n");
+    engine.insert("t", IntStream.range(0, 300).mapToObj(i -> i + ",1,1").toArray(String[]::new));
+    engine.insert("t", "1,2,0.5", "2,2,2").commit();
+    assertThat(engine.readColumn("v", 4)).containsExactly("2.5", "300");
+  }
+
+  @Test
+  void longRowsSurviveTheExchange() {
+    view("v", "SELECT note, count(*), max(note || '!') FROM sales GROUP BY note");
+    String note = "x".repeat(100_000);
+    engine.insert("sales", "1,1,1," + note, "2,1,1," + note).commit();
+    assertThat(engine.read("v")).containsExactly(note + ",2," + note + "!");
+  }
 }

@@ -71,6 +71,12 @@ final class DistinctSum extends DistinctCount {
   }
 
   @Override
+  public void skip(StateReader in) {
+    super.skip(in);
+    parts.forEach(part -> part.skip(in));
+  }
+
+  @Override
   public void measure(StateWriter out) {
     super.measure(out);
     parts.forEach(part -> part.measure(out));

@@ -53,6 +53,12 @@ final class RetractableExtreme extends SetAccumulator {
   }
 
   @Override
+  public void skip(StateReader in) {
+    super.skip(in);
+    winners.skip(in);
+  }
+
+  @Override
   public void measure(StateWriter out) {
     super.measure(out);
     winners.measure(out);

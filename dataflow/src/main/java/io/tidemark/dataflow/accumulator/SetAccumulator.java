@@ -63,9 +63,10 @@ abstract class SetAccumulator extends Accumulator {
     BytesVector encoded = encode(rows, argument);
     for (int i = 0; i < rows.count; i++) {
       int row = rows.rows[i];
-      values.add(
+      values.stage(
           rows.groups[row], encoded.data, encoded.starts[i], encoded.lengths[i], rows.weights[row]);
     }
+    values.addStaged();
   }
 
   @Override
@@ -79,7 +80,24 @@ abstract class SetAccumulator extends Accumulator {
       for (long left = header >>> 1; left > 0; left--) {
         int length = (int) in.unsigned(i);
         int start = in.skip(i, length);
-        values.add(group, in.data, start, length, retractable ? in.signed(i) : 1);
+        values.stage(group, in.data, start, length, retractable ? in.signed(i) : 1);
+      }
+    }
+    values.addStaged();
+  }
+
+  @Override
+  public void skip(StateReader in) {
+    for (int i = 0; i < in.count; i++) {
+      long header = in.unsigned(i);
+      if ((header & 1) != 0) {
+        in.unsigned(i);
+      }
+      for (long left = header >>> 1; left > 0; left--) {
+        in.skip(i, (int) in.unsigned(i));
+        if (retractable) {
+          in.unsigned(i);
+        }
       }
     }
   }

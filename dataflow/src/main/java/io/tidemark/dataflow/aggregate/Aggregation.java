@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.aggregate;
 
-import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.plan.Rel;
@@ -39,10 +38,10 @@ public final class Aggregation {
   public byte[] takePartial() {
     BytesVector keys = table.keys();
     BytesVector states = table.states();
-    byte[] partial = {};
+    byte[] partial = new byte[Records.room(keys, states)];
     int end = 0;
     for (int group = 0; group < keys.size; group++) {
-      partial = Scratch.atLeast(partial, end + Records.room(keys, states, group));
+
       end = Records.write(partial, end, 0, keys, states, group);
     }
     table.clear();

@@ -7,13 +7,17 @@ import java.util.Arrays;
 public final class Slices {
   private Slices() {}
 
-  /** Returns whether both vectors have the same bytes in a row, or both have NULL. */
+  /**
+   * Returns whether both vectors have the same bytes in a row, and neither has NULL. Rows that
+   * differ nearly always do so in their first word, so that test comes first and is well predicted.
+   */
   public static boolean equal(BytesVector left, BytesVector right, int row) {
-    if (left.nulls[row] || right.nulls[row]) {
-      return left.nulls[row] == right.nulls[row];
-    }
-    int length = left.lengths[row];
-    return length == right.lengths[row]
+    int length = right.lengths[row];
+    return Words.prefix(left.data, left.starts[row], length)
+            == Words.prefix(right.data, right.starts[row], length)
+        && !left.nulls[row]
+        && !right.nulls[row]
+        && length == left.lengths[row]
         && Words.equal(left.data, left.starts[row], right.data, right.starts[row], length);
   }
 

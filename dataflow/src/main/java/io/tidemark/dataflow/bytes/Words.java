@@ -40,6 +40,11 @@ public final class Words {
     return word & ~(-1L << (4 * count) << (4 * count));
   }
 
+  /** Reads the first word of a slice, padded with zeros. */
+  static long prefix(byte[] data, int at, int length) {
+    return lowBytes(load(data, at), Math.min(length, Long.BYTES));
+  }
+
   public static boolean equal(byte[] left, int leftAt, byte[] right, int rightAt, int length) {
     int done = 0;
     for (; length - done > Long.BYTES; done += Long.BYTES) {

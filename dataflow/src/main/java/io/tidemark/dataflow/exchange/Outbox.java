@@ -6,23 +6,32 @@ import io.tidemark.types.BytesVector;
 import java.util.Arrays;
 import java.util.List;
 
-/** Collects a lane's records for one stage, in one parcel for each shard. */
+/**
+ * Collects a lane's records for one stage, and makes of them one parcel for each shard.
+ *
+ * <p>Each batch is sorted by shard and written to the end of one buffer, as a run for each shard. A
+ * buffer for each shard would be more streams of writes than a processor prefetches.
+ */
 public final class Outbox {
-  /** A burst for one shard should not tie up its memory in every lane for good. */
-  private static final int MAX_KEPT_BYTES = 1 << 20;
-
-  private static final byte[] NO_BYTES = {};
+  /** A burst should not tie up its memory in every lane for good. */
+  private static final int MAX_KEPT_BYTES = 16 << 20;
 
   private final int stage;
-  private final byte[][] buffers;
-  private final int[] used;
-  private long pendingBytes;
+  private final int shardCount;
+  private final int[] shardEnds;
+  private final int[] parcelBytes;
+  private int[] sortedRows = {};
+  private byte[] buffer = {};
+  private int used;
+  private int[] runShards = {};
+  private int[] runLengths = {};
+  private int runCount;
 
   public Outbox(int stage, int shardCount) {
     this.stage = stage;
-    buffers = new byte[shardCount][];
-    Arrays.fill(buffers, NO_BYTES);
-    used = new int[shardCount];
+    this.shardCount = shardCount;
+    shardEnds = new int[shardCount + 1];
+    parcelBytes = new int[shardCount];
   }
 
   /** Returns the way into a channel, in whichever shard each key belongs. */
@@ -31,38 +40,65 @@ public final class Outbox {
   }
 
   private void send(int channel, BytesVector keys, BytesVector values, int[] shards) {
-    for (int row = 0; row < keys.size; row++) {
-      if (values.isNull(row)) {
-        continue;
+    sortByShard(shards, keys.size);
+    buffer = Scratch.atLeast(buffer, Math.addExact(used, Records.room(keys, values)));
+    runShards = Scratch.atLeast(runShards, runCount + shardCount);
+    runLengths = Scratch.atLeast(runLengths, runCount + shardCount);
+    int from = 0;
+    for (int shard = 0; from < keys.size; shard++) {
+      int at = used;
+      for (; from < shardEnds[shard]; from++) {
+        int row = sortedRows[from];
+        at = values.isNull(row) ? at : Records.write(buffer, at, channel, keys, values, row);
       }
-      int shard = shards[row];
-      int at = used[shard];
-      byte[] buffer = buffers[shard];
-      int room = Records.room(keys, values, row);
-      if (room > buffer.length - at) {
-        buffer = Scratch.atLeast(buffer, Math.addExact(at, room));
-        buffers[shard] = buffer;
+      if (at > used) {
+        runShards[runCount] = shard;
+        runLengths[runCount++] = at - used;
+        parcelBytes[shard] += at - used;
+        used = at;
       }
-      used[shard] = Records.write(buffer, at, channel, keys, values, row);
-      pendingBytes += used[shard] - at;
+    }
+  }
+
+  private void sortByShard(int[] shards, int rowCount) {
+    sortedRows = Scratch.atLeast(sortedRows, rowCount);
+    Arrays.fill(shardEnds, 0);
+    for (int row = 0; row < rowCount; row++) {
+      shardEnds[shards[row] + 1]++;
+    }
+    for (int shard = 1; shard < shardCount; shard++) {
+      shardEnds[shard] += shardEnds[shard - 1];
+    }
+    for (int row = 0; row < rowCount; row++) {
+      sortedRows[shardEnds[shards[row]]++] = row;
     }
   }
 
   public long pendingBytes() {
-    return pendingBytes;
+    return used;
   }
 
   /** Moves everything that was sent into parcels. */
   public void drainTo(List<Dataflow.Parcel> parcels) {
-    for (int shard = 0; pendingBytes > 0; shard++) {
-      if (used[shard] > 0) {
-        parcels.add(new Dataflow.Parcel(stage, shard, Arrays.copyOf(buffers[shard], used[shard])));
-        pendingBytes -= used[shard];
-        used[shard] = 0;
-        if (buffers[shard].length > MAX_KEPT_BYTES) {
-          buffers[shard] = NO_BYTES;
-        }
+    byte[][] contents = new byte[shardCount][];
+    for (int shard = 0; shard < shardCount; shard++) {
+      if (parcelBytes[shard] > 0) {
+        contents[shard] = new byte[parcelBytes[shard]];
+        parcels.add(new Dataflow.Parcel(stage, shard, contents[shard]));
       }
+    }
+    int at = 0;
+    for (int run = 0; run < runCount; run++) {
+      int shard = runShards[run];
+      int filled = contents[shard].length - parcelBytes[shard];
+      System.arraycopy(buffer, at, contents[shard], filled, runLengths[run]);
+      parcelBytes[shard] -= runLengths[run];
+      at += runLengths[run];
+    }
+    used = 0;
+    runCount = 0;
+    if (buffer.length > MAX_KEPT_BYTES) {
+      buffer = new byte[0];
     }
   }
 }

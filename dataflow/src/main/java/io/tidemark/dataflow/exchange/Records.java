@@ -11,12 +11,22 @@ import io.tidemark.types.BytesVector;
 public final class Records {
   private static final int MAX_HEADER_BYTES = 3 * Varint.MAX_BYTES;
 
+  /** Nearly every header is three varints of one byte, which have these bits set. */
+  private static final int SMALL_HEADER = 0x01_01_01;
+
+  private static final int SMALL_HEADER_BYTES = 3;
+  private static final int MAX_SMALL = 0x7f;
+
   public final BytesVector keys = new BytesVector();
   public final BytesVector values = new BytesVector();
 
-  /** Returns how much room {@link #write} needs for a row. */
-  public static int room(BytesVector keys, BytesVector values, int row) {
-    return MAX_HEADER_BYTES + keys.lengths[row] + values.lengths[row] + Words.SLACK;
+  /** Returns how much room {@link #write} needs for all rows. */
+  public static int room(BytesVector keys, BytesVector values) {
+    long room = Words.SLACK;
+    for (int row = 0; row < keys.size; row++) {
+      room += MAX_HEADER_BYTES + keys.lengths[row] + values.lengths[row];
+    }
+    return Math.toIntExact(room);
   }
 
   /** Writes one row as a record and returns the position after it. */
@@ -24,12 +34,19 @@ public final class Records {
       byte[] out, int at, int channel, BytesVector keys, BytesVector values, int row) {
     int keyLength = keys.lengths[row];
     int valueLength = values.lengths[row];
-    int next = Varint.write(out, at, channel);
-    next = Varint.write(out, next, keyLength);
-    next = Varint.write(out, next, valueLength);
+    int next = writeHeader(out, at, channel, keyLength, valueLength);
     Words.copy(keys.data, keys.starts[row], out, next, keyLength);
     Words.copy(values.data, values.starts[row], out, next + keyLength, valueLength);
     return next + keyLength + valueLength;
+  }
+
+  private static int writeHeader(byte[] out, int at, int channel, int keyLength, int valueLength) {
+    if ((channel | keyLength | valueLength) <= MAX_SMALL) {
+      Words.store(out, at, SMALL_HEADER | (channel << 1) | (keyLength << 9) | (valueLength << 17));
+      return at + SMALL_HEADER_BYTES;
+    }
+    return Varint.write(
+        out, Varint.write(out, Varint.write(out, at, channel), keyLength), valueLength);
   }
 
   /** Sorts the records in {@code data[0..end)} into their channels, as slices of that array. */
@@ -39,18 +56,26 @@ public final class Records {
     }
     int at = 0;
     while (at < end) {
-      int size = Varint.length(data, at);
-      Records channel = channels[(int) Varint.read(data, at, size)];
-      at += size;
-      size = Varint.length(data, at);
-      int keyLength = (int) Varint.read(data, at, size);
-      at += size;
-      size = Varint.length(data, at);
-      int valueLength = (int) Varint.read(data, at, size);
-      at += size;
-      channel.add(at, keyLength, valueLength);
-      at += keyLength + valueLength;
+      int header = (int) Words.load(data, at);
+      at =
+          (header & SMALL_HEADER) == SMALL_HEADER
+              ? channels[(header >> 1) & MAX_SMALL].add(
+                  at + SMALL_HEADER_BYTES, (header >> 9) & MAX_SMALL, (header >> 17) & MAX_SMALL)
+              : splitLarge(data, at, channels);
     }
+  }
+
+  private static int splitLarge(byte[] data, int start, Records[] channels) {
+    int keyLengthAt = start + Varint.length(data, start);
+    int valueLengthAt = keyLengthAt + Varint.length(data, keyLengthAt);
+    return channels[intAt(data, start)].add(
+        valueLengthAt + Varint.length(data, valueLengthAt),
+        intAt(data, keyLengthAt),
+        intAt(data, valueLengthAt));
+  }
+
+  private static int intAt(byte[] data, int at) {
+    return (int) Varint.read(data, at, Varint.length(data, at));
   }
 
   public int size() {
@@ -80,7 +105,8 @@ public final class Records {
     values.used = end;
   }
 
-  private void add(int at, int keyLength, int valueLength) {
+  /** Adds the record whose key starts here, and returns where it ends. */
+  private int add(int at, int keyLength, int valueLength) {
     int row = keys.size;
     if (row == keys.starts.length) {
       keys.reserve(row + 1);
@@ -92,5 +118,6 @@ public final class Records {
     values.lengths[row] = valueLength;
     keys.size = row + 1;
     values.size = row + 1;
+    return at + keyLength + valueLength;
   }
 }

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Sums up an aggregate's rows before they are sent, in a table small enough to stay in cache. */
 final class Combiner {
-  private static final int MAX_GROUPS = 4096;
+  private static final int MAX_GROUPS = 2048;
 
   /** Groups hold sets of values too, so few groups can still grow large. */
   private static final int MAX_ROWS = 16 * MAX_GROUPS;
