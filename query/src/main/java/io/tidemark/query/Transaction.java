@@ -20,7 +20,7 @@ import java.util.concurrent.Executor;
 public interface Transaction {
   /**
    * The most that one transaction may change: the old and new rows, encoded, and 16 bytes for each.
-   * More fails with 54000.
+   * A node whose heap is less than eight times this allows less. More fails with 54000.
    */
   int MAX_REQUEST_BYTES = 64 << 20;
 

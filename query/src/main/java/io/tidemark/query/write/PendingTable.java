@@ -119,10 +119,12 @@ final class PendingTable {
 
   private void removeOwn(Batch rows) {
     writer.write(TableChange.retraction(rows), own);
+    budget.index(-rows.size());
     budget.giveBack(rows.size(), rowCodec.encodeBatch(rows).length);
   }
 
   private void hide(Batch rows) {
+    budget.index(rows.size());
     BytesVector encoded = encode(rows);
     BytesVector keys = constraints.keysOf(rows);
     for (int row = 0; row < rows.size(); row++) {
@@ -145,6 +147,7 @@ final class PendingTable {
 
   private CompletableFuture<?> adopt(Batch rows, QueryContext context, StatementRun run) {
     constraints.checkUnique(Stream.empty(), Stream.of(rows), own);
+    budget.index(rows.size());
     writer.write(rows, own);
     if (table.primaryKey().isEmpty()) {
       return CompletableFuture.completedFuture(rows);

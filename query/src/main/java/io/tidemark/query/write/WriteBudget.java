@@ -4,24 +4,44 @@ import io.tidemark.query.Transaction;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 
-/** Keeps one transaction's rows within {@link Transaction#MAX_REQUEST_BYTES}. */
+/** Keeps one transaction within {@link Transaction#MAX_REQUEST_BYTES}, and within the heap. */
 final class WriteBudget {
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** A request is copied a few times on its way. */
+  private static final long MAX_BYTES = Math.min(Transaction.MAX_REQUEST_BYTES, HEAP_BYTES / 8);
+
   /** Without this, tiny rows could fill a heap long before they filled a request. */
   private static final int EXTRA_BYTES_PER_ROW = 16;
 
+  /** A row that later statements can find takes about 200 bytes. They get a fifth of the heap. */
+  private static final long MAX_INDEXED_ROWS = HEAP_BYTES / 1000;
+
   private long usedBytes;
+  private long indexedRows;
 
   void take(int rows, int bytes) {
     usedBytes += (long) rows * EXTRA_BYTES_PER_ROW + bytes;
-    if (usedBytes > Transaction.MAX_REQUEST_BYTES) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a transaction can change at most %d MB of rows; split it into smaller ones"
-              .formatted(Transaction.MAX_REQUEST_BYTES >> 20));
+    if (usedBytes > MAX_BYTES) {
+      throw tooLarge((MAX_BYTES >> 20) + " MB of rows");
     }
   }
 
   void giveBack(int rows, int bytes) {
     usedBytes -= (long) rows * EXTRA_BYTES_PER_ROW + bytes;
+  }
+
+  /** Counts rows that are kept for the transaction's later statements, or are no longer. */
+  void index(int moreRows) {
+    indexedRows += moreRows;
+    if (indexedRows > MAX_INDEXED_ROWS) {
+      throw tooLarge(MAX_INDEXED_ROWS + " rows with this node's memory");
+    }
+  }
+
+  private static SqlException tooLarge(String limit) {
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "a transaction can change at most %s; split it into smaller ones".formatted(limit));
   }
 }
