@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 
 /**
  * Passes on only those rows of a shard that may be among the first of a top-N without partitions.
- * Its output has the input's columns and, from all shards together, feeds the top-N itself.
+ * Its output has the input's columns and, from all shards together, feeds a {@link CandidateMerge}.
  *
  * <p>It stores a threshold and the rows at or before it, and drops any other change after one
  * comparison. With too many candidates it tightens the threshold. With too few it reads the input
@@ -93,7 +93,14 @@ public final class CandidateFilter implements Operator {
     candidates.trim(wanted + spare);
     candidates.differenceFromStored(difference);
     candidates.store(spare, state);
-    difference.emit(candidates::decode, output);
+    difference.emit(candidates.decoder(), output);
+  }
+
+  /** Returns the sum of all that was passed on for this shard. */
+  Batch stored(ShardWriter state) {
+    candidates.loadThreshold(state);
+    candidates.loadRows();
+    return candidates.toBatch();
   }
 
   private void refill(long keep, ShardWriter state) {

@@ -20,14 +20,14 @@ import java.util.stream.IntStream;
  * One shard's threshold and all its rows that sort at or before it. Without a threshold, these are
  * all its rows.
  *
- * <p>The stored value is a number for the filter's own use, the threshold and then the rows. Each
- * row is a weight, a length and its bytes; a threshold of weight 0 is none.
+ * <p>The stored value is a number for the filter's own use and then {@link WeightedStrings}: the
+ * threshold, with weight 0 if there is none, and the rows.
  */
 final class Candidates {
   private final TableId table;
   private final RowCodec codec;
   private final RowOrder order;
-  private final Vector[] columns;
+  private final Tally.Decoder decoder;
   private final Vector[] threshold;
   private final BytesVector key = new BytesVector();
   private final BytesVector stored = new BytesVector();
@@ -45,7 +45,7 @@ final class Candidates {
     this.table = table;
     this.codec = RowCodec.of(types);
     this.order = new RowOrder(SortedFormat.totalOrder(topN));
-    this.columns = Batch.vectorsOf(types);
+    this.decoder = Tally.Decoder.of(codec, Batch.vectorsOf(types));
     this.threshold = Batch.vectorsOf(types);
     key.add(new byte[1]);
   }
@@ -117,7 +117,7 @@ final class Candidates {
   /** Moves the threshold to the row in this place, if there is one, and drops the rows after it. */
   void trim(long place) {
     int[] live = IntStream.range(0, rows.size()).filter(row -> rows.weight(row) != 0).toArray();
-    Vector[] values = decode(rows.strings(), live, live.length);
+    Vector[] values = decoder.decode(rows.strings(), live, live.length);
     List<Integer> sorted =
         IntStream.range(0, live.length)
             .boxed()
@@ -155,15 +155,15 @@ final class Candidates {
       encoded.addNull();
     } else {
       encoded.reserveBytes(
-          rows.strings().used + thresholdBytes.used + 2 * Varints.MAX_BYTES * (rows.size() + 2));
+          rows.strings().used + thresholdBytes.used + WeightedStrings.OVERHEAD * (rows.size() + 2));
       int at = Varints.write(encoded.data, 0, number);
       at =
           hasThreshold()
-              ? write(thresholdBytes, 0, 1, at)
+              ? WeightedStrings.write(encoded.data, at, thresholdBytes, 0, 1)
               : Varints.write(encoded.data, Varints.write(encoded.data, at, 0), 0);
       for (int row = 0; row < rows.size(); row++) {
         if (Counts.sum(0, rows.weight(row), table) != 0) {
-          at = write(rows.strings(), row, rows.weight(row), at);
+          at = WeightedStrings.write(encoded.data, at, rows.strings(), row, rows.weight(row));
         }
       }
       encoded.addWritten(at);
@@ -171,10 +171,17 @@ final class Candidates {
     state.put(table, key, encoded);
   }
 
-  Vector[] decode(BytesVector strings, int[] which, int count) {
-    Arrays.stream(columns).forEach(Vector::clear);
-    codec.decode(strings, which, count, columns);
-    return columns;
+  /** Returns the candidates. Their columns last until the {@link #decoder} is used again. */
+  Batch toBatch() {
+    int[] all = IntStream.range(0, rows.size()).toArray();
+    return new Batch(
+        decoder.decode(rows.strings(), all, all.length),
+        all.length,
+        Arrays.stream(all).mapToLong(rows::weight).toArray());
+  }
+
+  Tally.Decoder decoder() {
+    return decoder;
   }
 
   private void setThreshold(byte[] data, int start, int length) {
@@ -184,24 +191,7 @@ final class Candidates {
     codec.decode(thresholdBytes, threshold);
   }
 
-  private int write(BytesVector strings, int row, long weight, int at) {
-    int start =
-        Varints.write(encoded.data, Varints.write(encoded.data, at, weight), strings.lengths[row]);
-    System.arraycopy(strings.data, strings.starts[row], encoded.data, start, strings.lengths[row]);
-    return start + strings.lengths[row];
-  }
-
   private long addStoredRows(Tally into, int sign) {
-    long sum = 0;
-    int at = storedRowsAt;
-    while (at < storedEnd) {
-      long weight = Varints.read(stored.data, at);
-      int lengthAt = Varints.skip(stored.data, at);
-      int start = Varints.skip(stored.data, lengthAt);
-      at = start + (int) Varints.read(stored.data, lengthAt);
-      into.add(stored.data, start, at - start, sign * weight);
-      sum += weight;
-    }
-    return sum;
+    return WeightedStrings.addTo(into, sign, stored.data, storedRowsAt, storedEnd);
   }
 }

@@ -8,6 +8,7 @@ import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Vector;
+import io.tidemark.types.codec.RowCodec;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -23,6 +24,15 @@ final class Tally {
   /** Turns some of the strings into columns. */
   interface Decoder {
     Vector[] decode(BytesVector strings, int[] rows, int count);
+
+    /** Returns a decoder that fills these columns anew in each call. */
+    static Decoder of(RowCodec codec, Vector[] columns) {
+      return (strings, rows, count) -> {
+        Arrays.stream(columns).forEach(Vector::clear);
+        codec.decode(strings, rows, count, columns);
+        return columns;
+      };
+    }
   }
 
   void clear() {

@@ -104,6 +104,24 @@ class TopNTest {
   }
 
   @Test
+  void theMergeFollowsInputThatSwellsAndShrinks() {
+    for (int seed = 0; seed < 60; seed++) {
+      Random random = new Random(seed);
+      Rel.TopN topN = randomTopN(random, Ranking.ROW_NUMBER, List.of());
+      HeapShard state = new HeapShard();
+      TextRows input = new TextRows(TYPES);
+      TextRows output = new TextRows(topN.types());
+      for (int epoch = 0; epoch < 40; epoch++) {
+        List<List<String>> rows =
+            mutate(input, random, epoch % 20 < 4 ? 1000 : 1, seed % 2 == 0 ? 4 : 1000);
+        new CandidateMerge(topN, HASHED)
+            .process(List.of(input.changeTo(rows, random)), state, output::add);
+        assertThat(output.counts()).as("seed %d", seed).isEqualTo(bySorting(topN, rows));
+      }
+    }
+  }
+
+  @Test
   void risingScoresNeverCauseARescanAndKeepFewCandidates() {
     Random random = new Random(1);
     FilteredShard shard = new FilteredShard(highest(10));
