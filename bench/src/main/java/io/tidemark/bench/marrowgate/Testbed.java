@@ -101,16 +101,19 @@ final class Testbed implements AutoCloseable {
       return;
     }
     closed = true;
-    if (broker != null) {
-      broker.kill();
-    }
-    Folders.delete(kafkaDir, _ -> true);
-    if (cluster != null) {
-      cluster.close();
-      for (LocalCluster.Member member : cluster.members()) {
-        Folders.delete(
-            member.dataDir(), file -> !options.keep && !member.logFile().startsWith(file));
+    try {
+      if (cluster != null) {
+        cluster.close();
+        for (LocalCluster.Member member : cluster.members()) {
+          Folders.delete(
+              member.dataDir(), file -> !options.keep && !member.logFile().startsWith(file));
+        }
       }
+    } finally {
+      if (broker != null) {
+        broker.kill();
+      }
+      Folders.delete(kafkaDir, _ -> true);
     }
   }
 
