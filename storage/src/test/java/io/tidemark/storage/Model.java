@@ -35,13 +35,6 @@ final class Model {
     return copy;
   }
 
-  long dataBytes() {
-    return tables.values().stream()
-        .flatMap(rows -> rows.entrySet().stream())
-        .mapToLong(row -> (long) row.getKey().length + row.getValue().length)
-        .sum();
-  }
-
   /** Makes the same random changes here and in the writer. */
   void change(ShardWriter writer, RandomGenerator random, int keyCount) {
     TableId table = TABLES.get(random.nextInt(TABLES.size()));

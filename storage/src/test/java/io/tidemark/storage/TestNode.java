@@ -2,13 +2,15 @@ package io.tidemark.storage;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
+import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** A store on a simulated machine. */
-final class TestNode {
+public final class TestNode {
   final SimulatedNode machine;
   Store store;
 
@@ -20,6 +22,13 @@ final class TestNode {
         simulation.addNode(
             new NodeId(name), platform -> store = Stores.open(platform, budgetBytes));
     machine.start();
+  }
+
+  public static SystemPlatform realPlatform(Path folder, String name) {
+    String anyPort = "127.0.0.1:0";
+    return new SystemPlatform(
+        new SystemPlatform.Settings(
+            new NodeId(name), "test", anyPort, anyPort, folder.resolve(name)));
   }
 
   /** Waits for a sync, and tells whether it succeeded. */

@@ -2,6 +2,7 @@ package io.tidemark.storage.format;
 
 import io.tidemark.runtime.Disk;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.types.Stamp;
 import io.tidemark.types.codec.Varints;
 import java.nio.ByteBuffer;
@@ -41,11 +42,16 @@ public final class Output {
     return this;
   }
 
-  /** Writes a length and that many bytes from off the heap, where they are padded to words. */
+  /** Writes a length and that many bytes from off the heap. */
   public void bytes(long address, int length) {
-    number(length).reserve(Words.padded(length));
+    number(length).reserve(length + Words.LOAD_SLACK_BYTES);
     Words.load(address, length, data, size);
     size += length;
+  }
+
+  /** Gets ready for about this many more bytes. */
+  public void prefetch(int bytes) {
+    Prefetch.range(data, size, bytes);
   }
 
   /** Forgets all that was written after the buffer had this size. */

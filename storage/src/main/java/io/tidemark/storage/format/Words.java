@@ -7,6 +7,8 @@ import java.nio.ByteOrder;
 
 /** Bytes, eight at a time. The first byte is the lowest of its word. */
 public final class Words {
+  public static final int LOAD_SLACK_BYTES = 4 * Long.BYTES;
+
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -38,17 +40,32 @@ public final class Words {
     }
   }
 
-  /** Copies padded bytes onto the heap. The array must have room for the padding. */
+  /** Copies bytes onto the heap, and may overwrite {@link #LOAD_SLACK_BYTES} more after them. */
   public static void load(long address, int length, byte[] data, int at) {
-    for (long end = address + length; address < end; address += Long.BYTES, at += Long.BYTES) {
-      write(data, at, Native.getLong(address));
+    write(data, at, Native.getLong(address));
+    if (length > Long.BYTES) {
+      write(data, at + 8, Native.getLong(address + 8));
+      write(data, at + 16, Native.getLong(address + 16));
+      write(data, at + 24, Native.getLong(address + 24));
+      if (length > LOAD_SLACK_BYTES) {
+        Native.load(
+            address + LOAD_SLACK_BYTES, data, at + LOAD_SLACK_BYTES, length - LOAD_SLACK_BYTES);
+      }
     }
   }
 
   /** Tells whether padded bytes off the heap equal these. */
   public static boolean equal(long address, byte[] data, int at, int length) {
-    for (; length > 0; length -= Long.BYTES, at += Long.BYTES, address += Long.BYTES) {
-      if (Native.getLong(address) != read(data, at, length)) {
+    if (length <= 0) {
+      return true;
+    }
+    return Native.getLong(address) == read(data, at, length)
+        && (length <= Long.BYTES || restIsEqual(address, data, at, length));
+  }
+
+  private static boolean restIsEqual(long address, byte[] data, int at, int length) {
+    for (int done = Long.BYTES; done < length; done += Long.BYTES) {
+      if (Native.getLong(address + done) != read(data, at + done, length - done)) {
         return false;
       }
     }

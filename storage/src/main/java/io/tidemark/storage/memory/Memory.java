@@ -2,15 +2,21 @@ package io.tidemark.storage.memory;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store's buddy allocator. Blocks are powers of two and are not cleared. A cache line's worth of
  * bytes after any block may be read, which lets callers prefetch without knowing a row's length.
  * All memory is freed once this object is unreachable. Safe from any thread.
+ *
+ * <p>A block's place is its offset in all slabs laid end to end, oldest first. The lowest place
+ * that fits is used, so that young slabs fall empty, and so that nothing depends on real addresses.
  */
 public final class Memory {
   public static final int CACHE_LINE_BYTES = 64;
@@ -19,11 +25,16 @@ public final class Memory {
   private static final long MIN_SLAB_BYTES = 128 << 10;
   private static final long MAX_SLAB_BYTES = 32 << 20;
 
-  private final NavigableMap<Long, Slab> slabs = new TreeMap<>();
+  private final NavigableMap<Long, Slab> byAddress = new TreeMap<>();
+  private final NavigableMap<Long, Slab> byPlace = new TreeMap<>();
 
-  /** The addresses of free blocks, by size. No set is empty. */
+  /** The places of free blocks, by size. No set is empty. */
   private final NavigableMap<Long, NavigableSet<Long>> freeBlocks = new TreeMap<>();
 
+  /** The last slab to fall empty. It stays so that a steady load does not map it over and over. */
+  private @Nullable Slab spare;
+
+  private long nextPlace;
   private long reservedBytes;
   private long usedBytes;
 
@@ -35,36 +46,41 @@ public final class Memory {
   /** Returns the address of a block, whose size must come from {@link #blockBytes}. */
   public synchronized long allocate(long bytes) {
     if (freeBlocks.ceilingKey(bytes) == null) {
-      Slab slab = new Slab(Math.max(bytes, nextSlabBytes()));
-      slabs.put(slab.address, slab);
-      reservedBytes += slab.bytes;
-      addFree(slab.address, slab.bytes);
+      addSlab(
+          Math.max(
+              bytes,
+              Math.clamp(Long.highestOneBit(reservedBytes / 2), MIN_SLAB_BYTES, MAX_SLAB_BYTES)));
     }
-    var smallest = requireNonNull(freeBlocks.ceilingEntry(bytes));
-    long address = smallest.getValue().first();
-    takeFree(address, smallest.getKey());
-    for (long half = smallest.getKey() / 2; half >= bytes; half /= 2) {
-      addFree(address + half, half);
+    var lowest =
+        Collections.min(
+            freeBlocks.tailMap(bytes).entrySet(),
+            Comparator.comparingLong(size -> size.getValue().first()));
+    long place = lowest.getValue().first();
+    long size = lowest.getKey();
+    takeFree(place, size);
+    for (long half = size / 2; half >= bytes; half /= 2) {
+      addFree(place + half, half);
     }
     usedBytes += bytes;
-    return address;
+    Slab slab = requireNonNull(byPlace.floorEntry(place)).getValue();
+    return slab.address + place - slab.place;
   }
 
   public synchronized void free(long address, long bytes) {
     usedBytes -= bytes;
-    Slab slab = requireNonNull(slabs.floorEntry(address)).getValue();
+    Slab slab = requireNonNull(byAddress.floorEntry(address)).getValue();
     long offset = address - slab.address;
-    while (bytes < slab.bytes && takeFree(slab.address + (offset ^ bytes), bytes)) {
+    while (bytes < slab.bytes && takeFree(slab.place + (offset ^ bytes), bytes)) {
       offset &= ~bytes;
       bytes *= 2;
     }
-    // Some slack stays, so that a steady load does not take and return one slab over and over.
-    if (bytes == slab.bytes && reservedBytes - usedBytes - bytes >= Math.min(bytes, usedBytes)) {
-      slabs.remove(slab.address);
-      reservedBytes -= bytes;
-      slab.free();
-    } else {
-      addFree(slab.address + offset, bytes);
+    addFree(slab.place + offset, bytes);
+    if (bytes == slab.bytes && !slab.equals(spare)) {
+      releaseSpare();
+      spare = slab;
+    }
+    if (spare != null && spare.bytes > usedBytes) {
+      releaseSpare();
     }
   }
 
@@ -77,20 +93,35 @@ public final class Memory {
     return usedBytes;
   }
 
-  private long nextSlabBytes() {
-    return Math.clamp(Long.highestOneBit(reservedBytes / 2), MIN_SLAB_BYTES, MAX_SLAB_BYTES);
+  private void addSlab(long bytes) {
+    Slab slab = new Slab(nextPlace, bytes);
+    byAddress.put(slab.address, slab);
+    byPlace.put(slab.place, slab);
+    nextPlace += bytes;
+    reservedBytes += bytes;
+    addFree(slab.place, bytes);
   }
 
-  private void addFree(long address, long bytes) {
-    freeBlocks.computeIfAbsent(bytes, _ -> new TreeSet<>()).add(address);
+  private void releaseSpare() {
+    if (spare != null && takeFree(spare.place, spare.bytes)) {
+      byAddress.remove(spare.address);
+      byPlace.remove(spare.place);
+      reservedBytes -= spare.bytes;
+      spare.free();
+    }
+    spare = null;
   }
 
-  private boolean takeFree(long address, long bytes) {
-    NavigableSet<Long> addresses = freeBlocks.get(bytes);
-    if (addresses == null || !addresses.remove(address)) {
+  private void addFree(long place, long bytes) {
+    freeBlocks.computeIfAbsent(bytes, _ -> new TreeSet<>()).add(place);
+  }
+
+  private boolean takeFree(long place, long bytes) {
+    NavigableSet<Long> places = freeBlocks.get(bytes);
+    if (places == null || !places.remove(place)) {
       return false;
     }
-    if (addresses.isEmpty()) {
+    if (places.isEmpty()) {
       freeBlocks.remove(bytes);
     }
     return true;

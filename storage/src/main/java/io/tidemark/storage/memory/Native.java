@@ -10,6 +10,8 @@ public final class Native {
   private static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
+  private static final int QUAD_BYTES = 4 * Long.BYTES;
+
   private Native() {}
 
   public static long getLong(long address) {
@@ -30,8 +32,12 @@ public final class Native {
 
   /** Copies a few whole words between places that do not overlap. */
   public static void copyWords(long from, long to, int bytes) {
-    for (long end = from + bytes; from != end; from += Long.BYTES, to += Long.BYTES) {
-      putLong(to, getLong(from));
+    if (bytes >= QUAD_BYTES && bytes <= 2 * QUAD_BYTES) {
+      // Two copies that may overlap cover the usual lengths without a branch to mispredict.
+      copyQuad(from, to);
+      copyQuad(from + bytes - QUAD_BYTES, to + bytes - QUAD_BYTES);
+    } else {
+      move(from, to, bytes);
     }
   }
 
@@ -40,7 +46,18 @@ public final class Native {
     MemorySegment.copy(ALL, from, ALL, to, bytes);
   }
 
+  public static void load(long address, byte[] data, int at, int length) {
+    MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, data, at, length);
+  }
+
   public static void fill(long address, long bytes, byte value) {
     ALL.asSlice(address, bytes).fill(value);
+  }
+
+  private static void copyQuad(long from, long to) {
+    putLong(to, getLong(from));
+    putLong(to + 8, getLong(from + 8));
+    putLong(to + 16, getLong(from + 16));
+    putLong(to + 24, getLong(from + 24));
   }
 }

@@ -25,12 +25,13 @@ final class Slab {
   private static final MethodHandle MADVISE =
       link("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
+  final long place;
   final long address;
   final long bytes;
   private final Cleaner.Cleanable release;
 
   /** Allocates a slab, which is freed at the latest when this object is collected. */
-  Slab(long bytes) {
+  Slab(long place, long bytes) {
     boolean huge = IS_LINUX && bytes >= HUGE_PAGE_BYTES;
     long alignment = huge ? HUGE_PAGE_BYTES : Memory.CACHE_LINE_BYTES;
     long start = (Long) requireNonNull(call(MALLOC, bytes + alignment + Memory.CACHE_LINE_BYTES));
@@ -38,6 +39,7 @@ final class Slab {
       throw new OutOfMemoryError("no room for %d more bytes of rows".formatted(bytes));
     }
     this.address = (start + alignment - 1) & -alignment;
+    this.place = place;
     this.bytes = bytes;
     this.release = CLEANER.register(this, () -> call(FREE, start));
     if (huge) {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 public final class Tape {
   private static final int OFFSET_BITS = 16;
   private static final int MAX_BLOCK_BYTES = 1 << OFFSET_BITS;
+  private static final int PREFETCH_BYTES = 4096;
 
   private final Memory memory;
   private long[] addresses = new long[2];
@@ -16,6 +17,7 @@ public final class Tape {
   private int blocks;
   private long firstBlock;
   private long end;
+  private long prefetchedEnd;
   private int room;
   private long heldBytes;
 
@@ -32,6 +34,11 @@ public final class Tape {
       addBlock(bytes);
       // A record that is larger than the span of a block's positions has the block to itself.
       bytes = Math.min(bytes, room);
+    }
+    if (end + bytes > prefetchedEnd) {
+      int ahead = Math.min(room, PREFETCH_BYTES);
+      Prefetch.range(address(end), ahead);
+      prefetchedEnd = end + ahead;
     }
     long position = end;
     end += bytes;

@@ -73,7 +73,7 @@ final class Compactor {
 
   private void compact() {
     List<Copy> oldestFirst = new ArrayList<>(copies.get());
-    oldestFirst.sort(Comparator.comparingLong(copy -> copy.checkpointedAt));
+    oldestFirst.sort(Comparator.comparingLong(copy -> copy.neededFrom));
     long allowance = allowance(oldestFirst);
     limitLogFiles(allowance);
     long logged = loggedBytes();
@@ -82,9 +82,7 @@ final class Compactor {
     int written = 0;
     for (Copy copy : oldestFirst) {
       boolean isItsTurn = logged - pacedUpTo >= step;
-      if (isItsTurn
-          || copy.needsCheckpoint
-          || logged - copy.checkpointedAt > allowance + allowance / 8) {
+      if (isDue(copy, isItsTurn, allowance)) {
         pacedUpTo += isItsTurn ? step : 0;
         checkpoint(copy, allowance);
         if (++written == CHECKPOINTS_PER_SAVE) {
@@ -98,13 +96,30 @@ final class Compactor {
     }
   }
 
+  /** A checkpoint frees the log only up to the horizon, so it is no use while that stands still. */
+  private boolean isDue(Copy copy, boolean isItsTurn, long allowance) {
+    if (copy.needsCheckpoint) {
+      return true;
+    }
+    if (isItsTurn) {
+      return copy.tail().position() > copy.neededFrom || isStuck(copy, allowance);
+    }
+    return files.log.end() - copy.neededFrom > allowance + allowance / FILES_PER_ALLOWANCE
+        && copy.tail().position() - copy.neededFrom > allowance / 2;
+  }
+
+  private boolean isStuck(Copy copy, long allowance) {
+    return copy.isStuckBefore(files.log.end() - allowance / 4);
+  }
+
   private long allowance(List<Copy> all) {
     long live = 0;
     long room = 0;
     for (Copy copy : all) {
       ShardState.Size size = copy.state.size();
       live += size.liveBytes();
-      room += 2 * size.liveBytes() + size.pinnedBytes() - copy.segment.fileBytes();
+      long data = size.liveBytes() + size.pinnedBytes();
+      room += size.liveBytes() + data - Math.max(data, copy.segment.fileBytes());
     }
     // An eighth is left for the files that are waiting to be deleted.
     return Math.max(minAllowance, Math.max(live / 2, room - room / 8));
@@ -112,13 +127,13 @@ final class Compactor {
 
   private void checkpoint(Copy copy, long allowance) {
     copy.needsCheckpoint = false;
-    copy.checkpointedAt = loggedBytes();
+
     long id = files.manifest.newId();
     String name = FileKind.SEGMENT.fileName(id);
     SegmentWriter writer = copy.state.freeze();
     try (Disk.File file = files.folder.create(name)) {
       copy.checkpointedCollections = copy.state.size().collections();
-      if (copy.isStuckBefore(files.log.end() - allowance / 4)) {
+      if (isStuck(copy, allowance)) {
         relogTail(copy);
       }
       Copy.Logged tail = copy.tail();
@@ -127,6 +142,7 @@ final class Compactor {
       file.sync();
       copy.segment = new SegmentSize(file.size(), dataBytes);
       segmentBytesWritten.addAndGet(file.size());
+      copy.neededFrom = tail.position();
       files.manifest.advance(new Base(copy.shard, copy.id, id, tail.stamp(), tail.position()));
     } catch (EpochGone _) {
       files.folder.delete(name);

@@ -29,8 +29,8 @@ final class Copy {
   /** Set when its files turn out to be damaged, so that a checkpoint replaces them. */
   volatile boolean needsCheckpoint;
 
-  /** The compactor's count of logged bytes at the last checkpoint. */
-  long checkpointedAt;
+  /** The position from which a restart needs the log. */
+  long neededFrom;
 
   /** The state's count of collections at the last checkpoint. */
   long checkpointedCollections = -1;
@@ -43,7 +43,7 @@ final class Copy {
   Copy(Base base, ShardState state, SegmentSize segment, NodeFiles files) {
     this.shard = base.shard();
     this.id = base.copy();
-    this.checkpointedAt = base.logPosition();
+    this.neededFrom = base.logPosition();
     this.state = state;
     this.segment = segment;
     this.files = files;

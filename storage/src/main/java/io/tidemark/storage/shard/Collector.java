@@ -40,7 +40,11 @@ final class Collector {
     if (!passed.isEmpty()) {
       tables.excludingReaders(() -> tables.undo.trim(chain.horizon().mark));
     }
-    return !passed.isEmpty() || pins.stream().anyMatch(pin -> pin.gone);
+    boolean released = pins.stream().anyMatch(pin -> pin.gone);
+    if (released) {
+      dropUnseenHistories();
+    }
+    return released || !passed.isEmpty();
   }
 
   /** Replaces each map that is mostly waste with a copy. Readers pause only for the swap. */
@@ -52,8 +56,10 @@ final class Collector {
         repackRows(table);
       }
       History history = table.history;
-      if (history != null && (!history.isSeenBy(pins) || history.isStale(pins))) {
-        repackHistory(table, history, pins);
+      if (history != null && history.isStale(pins)) {
+        History kept = new History(tables.memory, table.id, 0);
+        history.copyTo(kept, pins);
+        replaceHistory(table, kept);
         shrunk = true;
       }
     }
@@ -114,12 +120,18 @@ final class Collector {
     sparse.free();
   }
 
-  private void repackHistory(Table table, History stale, List<Epoch> pins) {
-    History kept = stale.isSeenBy(pins) ? new History(tables.memory, table.id, 0) : null;
-    if (kept != null) {
-      stale.copyTo(kept, pins);
+  private void dropUnseenHistories() {
+    List<Epoch> pins = chain.pins();
+    for (Table table : tables.all()) {
+      if (table.history != null && !table.history.isSeenBy(pins)) {
+        replaceHistory(table, null);
+      }
     }
-    tables.excludingReaders(() -> table.history = kept);
-    stale.rows.free();
+  }
+
+  private void replaceHistory(Table table, @Nullable History next) {
+    History old = requireNonNull(table.history);
+    tables.excludingReaders(() -> table.history = next);
+    old.rows.free();
   }
 }

@@ -78,7 +78,7 @@ class EpochReader implements ShardReader {
     History history = epoch.pinned ? table.history : null;
     for (int i = from; i < to; i++) {
       int slot = probes.seek(i);
-      long row = slot < 0 ? Row.NONE : undo.visible(table.rows.row(slot), epoch.mark);
+      long row = slot < 0 ? Row.NONE : undo.visible(probes.row(), epoch.mark);
       if (row == Row.NONE && history != null) {
         row = history.find(probes.key(), epoch.mark);
       }

@@ -7,7 +7,6 @@ import io.tidemark.storage.format.Input;
 import io.tidemark.storage.format.Output;
 import io.tidemark.storage.format.Patch;
 import io.tidemark.storage.format.Words;
-import io.tidemark.storage.table.Key;
 import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.BytesVector;
@@ -25,6 +24,7 @@ import java.util.List;
  */
 final class OpenEpoch extends EpochReader implements ShardWriter {
   private static final int END_OF_RUN = -1;
+  private static final int USUAL_ROW_BYTES = 24;
 
   private final Output delta = new Output();
 
@@ -52,8 +52,9 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
           probes,
           keys.size,
           (from, to) -> {
+            delta.prefetch((to - from) * USUAL_ROW_BYTES);
             for (int i = from; i < to; i++) {
-              put(table, probes.seek(i), probes.key(), values, i);
+              put(table, probes, i, values);
             }
           });
       if (delta.size() == rowsStart) {
@@ -88,37 +89,39 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
           (from, to) -> {
             for (int i = from; i < to; i++) {
               in.seek(keys.starts[i] + keys.lengths[i]);
-              apply(table, probes.seek(i), probes.key(), in);
+              apply(table, probes, i, in);
             }
           });
       in.seek(runEnd);
     }
   }
 
-  private void apply(Table table, int slot, Key key, Input in) {
+  private void apply(Table table, Probes probes, int index, Input in) {
+    int slot = probes.seek(index);
+    long old = probes.row();
+    int oldLength = valueLength(old);
     int length = in.smallNumber();
-    long row = table.change(slot, key, length, tables.undo);
-    long old = tables.undo.entry(Row.version(row));
-    Patch.read(in, Row.value(old), Row.valueLength(old), Row.value(row), length);
+    long row = table.change(slot, probes.key(), old, length, tables.undo);
+    Patch.apply(in, Row.value(row), oldLength, length);
   }
 
-  private void put(Table table, int slot, Key key, BytesVector values, int index) {
+  private void put(Table table, Probes probes, int index, BytesVector values) {
+    int slot = probes.seek(index);
+    long old = probes.row();
+    int oldLength = valueLength(old);
     int length = values.isNull(index) ? Row.DELETED : values.lengths[index];
     int start = values.starts[index];
-    if (slot < 0
-        ? length == Row.DELETED
-        : hasValue(table.rows.row(slot), values.data, start, length)) {
+    if (length == oldLength
+        && (old == Row.NONE || Words.equal(Row.value(old), values.data, start, length))) {
       return;
     }
-    long row = table.change(slot, key, length, tables.undo);
-    long old = tables.undo.entry(Row.version(row));
-    Words.store(values.data, start, length, Row.value(row));
-    delta.bytes(Row.key(row), key.length());
-    Patch.write(delta.number(length), Row.value(old), Row.valueLength(old), Row.value(row), length);
+    long row = table.change(slot, probes.key(), old, length, tables.undo);
+    delta.bytes(Row.key(row), Row.keyLength(row));
+    Patch.write(delta.number(length), Row.value(row), oldLength, values.data, start, length);
   }
 
-  private static boolean hasValue(long row, byte[] data, int start, int length) {
-    return Row.valueLength(row) == length && Words.equal(Row.value(row), data, start, length);
+  private static int valueLength(long row) {
+    return row == Row.NONE ? Row.DELETED : Row.valueLength(row);
   }
 
   /** Points the vector at the keys of a run, where they lie in the delta. */

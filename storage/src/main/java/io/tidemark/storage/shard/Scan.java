@@ -30,8 +30,9 @@ final class Scan {
    */
   Page next(Table table, int limit) {
     limit = Math.min(limit, Page.MAX_ROWS);
-    visible.reset(limit);
     table.rows.collect(cursor, limit, newest);
+    undo.prefetch(newest, epoch.mark, visible);
+    visible.reset(limit);
     History history = table.history;
     if (history != null && epoch.pinned) {
       history.rows.collect(cursor, limit, pinned);
@@ -74,7 +75,7 @@ final class Scan {
 
   private void addIfPresent(long row) {
     if (row != Row.NONE) {
-      visible.add(row, 0);
+      visible.add(row);
     }
   }
 }

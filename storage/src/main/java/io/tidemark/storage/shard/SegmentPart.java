@@ -14,11 +14,11 @@ enum SegmentPart {
 
   /**
    * A block of rows at the horizon: the table, about how many rows it has, and for each row its
-   * key, its value's length, its rank if there are pins, and a patch from the value before it.
+   * rank if there are pins, its key and its value.
    */
   ROWS,
 
-  /** The same for versions that only pins see, with a second rank: that of their successor. */
+  /** The same for versions that only pins see. Each starts with the rank of its successor. */
   PINNED_ROWS,
 
   END;

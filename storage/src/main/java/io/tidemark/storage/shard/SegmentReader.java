@@ -6,7 +6,7 @@ import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.format.Frame;
 import io.tidemark.storage.format.Input;
-import io.tidemark.storage.format.Patch;
+import io.tidemark.storage.format.Words;
 import io.tidemark.storage.memory.Memory;
 import io.tidemark.storage.table.Key;
 import io.tidemark.storage.table.Row;
@@ -96,15 +96,15 @@ public final class SegmentReader implements AutoCloseable {
       table.history = new History(memory, id, expectedRows);
     }
     Key key = table.rows.newKey();
-    long base = 0;
-    int baseLength = 0;
+
     while (in.hasMore()) {
       int until = pinned ? in.smallNumber() : 0;
+      long version = pins.isEmpty() ? 0 : in.number();
       int keyLength = in.smallNumber();
       key.set(in.array(), in.position(), keyLength);
       in.seek(in.position() + keyLength);
       int length = in.smallNumber();
-      long version = pins.isEmpty() ? 0 : in.number();
+
       long row;
       if (pinned) {
         History history = requireNonNull(table.history);
@@ -112,9 +112,8 @@ public final class SegmentReader implements AutoCloseable {
       } else {
         row = table.load(key, length, version);
       }
-      Patch.read(in, base, baseLength, Row.value(row), length);
-      base = Row.value(row);
-      baseLength = length;
+      Words.store(in.array(), in.position(), length, Row.value(row));
+      in.seek(in.position() + length);
       dataBytes += Row.dataBytes(row);
     }
   }

@@ -4,7 +4,6 @@ import io.tidemark.runtime.Disk;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.format.Frame;
 import io.tidemark.storage.format.Output;
-import io.tidemark.storage.format.Patch;
 import io.tidemark.storage.table.Cursor;
 import io.tidemark.storage.table.Page;
 import io.tidemark.storage.table.Row;
@@ -22,7 +21,7 @@ public final class SegmentWriter {
   private final Epoch horizon;
   private final Output out = new Output();
   private int frames;
-  private long previousRow;
+
   private long dataBytes;
 
   SegmentWriter(Tables tables, List<Epoch> pins, Epoch horizon) {
@@ -83,7 +82,7 @@ public final class SegmentWriter {
 
   private boolean writePinnedRows(Table table, Cursor cursor, Page page) {
     History history = table.history;
-    if (history == null || !history.isSeenBy(pins)) {
+    if (history == null) {
       return false;
     }
     history.rows.collect(cursor, Page.MAX_ROWS, page);
@@ -102,27 +101,18 @@ public final class SegmentWriter {
   }
 
   private void writeRow(long row) {
-    int length = Row.valueLength(row);
-    out.bytes(Row.key(row), Row.keyLength(row));
-    out.number(length);
     if (!pins.isEmpty()) {
       out.number(History.rank(pins, Row.version(row)));
     }
-    long base = previousRow == Row.NONE ? row : previousRow;
-    Patch.write(
-        out,
-        Row.value(base),
-        previousRow == Row.NONE ? 0 : Row.valueLength(base),
-        Row.value(row),
-        length);
-    previousRow = row;
+    out.bytes(Row.key(row), Row.keyLength(row));
+    out.bytes(Row.value(row), Row.valueLength(row));
     dataBytes += Row.dataBytes(row);
   }
 
   private int beginBlock(SegmentPart part, Table table, RowMap rows) {
     int start = begin(part);
     out.table(table.id).number(rows.size());
-    previousRow = Row.NONE;
+
     return start;
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.storage.shard;
 
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.memory.Memory;
+import io.tidemark.storage.memory.Native;
 import io.tidemark.storage.table.Key;
 import io.tidemark.storage.table.Row;
 import io.tidemark.storage.table.RowMap;
@@ -25,18 +26,21 @@ final class Table {
   }
 
   /**
-   * Gives a key a new version, and returns its row for the caller to fill in the value. The old row
-   * is then the undo log's entry at that version.
+   * Gives a key a new version, and returns its row. That still has the old value, as far as it
+   * fits.
    *
    * @param slot what a search for the key returned
+   * @param old the key's row, if it has one
    */
-  long change(int slot, Key key, int valueLength, UndoLog undo) {
+  long change(int slot, Key key, long old, int valueLength, UndoLog undo) {
     int bytes = Row.bytes(key.length(), valueLength);
-    long row = slot < 0 ? rows.add(slot, key, bytes) : rows.row(slot);
-    long version = undo.save(this, row, valueLength == Row.DELETED);
+    long row = old == Row.NONE ? rows.add(slot, key, bytes) : old;
+    int oldBytes = Row.bytes(row);
+    long version = undo.save(this, row, oldBytes, valueLength == Row.DELETED);
     liveBytes -= Row.dataBytes(row);
-    if (slot >= 0 && Row.bytes(row) != bytes) {
+    if (oldBytes != bytes && old != Row.NONE) {
       row = rows.move(slot, key, bytes);
+      Native.copyWords(undo.entry(version), row, Math.min(oldBytes, bytes));
     }
     Row.setVersion(row, version);
     Row.setValueLength(row, valueLength);

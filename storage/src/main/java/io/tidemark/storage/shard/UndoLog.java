@@ -3,6 +3,7 @@ package io.tidemark.storage.shard;
 import io.tidemark.storage.memory.Memory;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.storage.memory.Tape;
+import io.tidemark.storage.table.Page;
 import io.tidemark.storage.table.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,8 +31,7 @@ final class UndoLog {
   }
 
   /** Saves a row that is about to change, and returns its next version. */
-  long save(Table table, long row, boolean deletes) {
-    int bytes = Row.bytes(row);
+  long save(Table table, long row, int bytes, boolean deletes) {
     long position = tape.append(bytes);
     Native.copyWords(row, tape.address(position), bytes);
     UndoRun run = lastRun;
@@ -60,6 +60,18 @@ final class UndoLog {
       row = entry(version);
     }
     return Row.isDeleted(row) ? Row.NONE : row;
+  }
+
+  /** Fetches the entries that {@link #visible} will first need for these rows, all at once. */
+  void prefetch(Page page, long mark, Page older) {
+    older.reset(page.size());
+    for (int i = 0; i < page.size(); i++) {
+      long version = Row.version(page.row(i));
+      if (version >= mark && version >= start) {
+        older.add(entry(version));
+      }
+    }
+    older.prefetch();
   }
 
   /** Returns the positions of the run's entries that are versions from before the mark. */

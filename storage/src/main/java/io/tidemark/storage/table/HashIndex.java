@@ -10,6 +10,7 @@ import io.tidemark.storage.memory.Native;
  */
 final class HashIndex {
   static final long EMPTY = -1;
+  static final int USUAL_PROBE_BYTES = 4 * Long.BYTES;
 
   private static final int MIN_CAPACITY = Memory.MIN_BLOCK_BYTES / Long.BYTES;
 
@@ -72,7 +73,9 @@ final class HashIndex {
 
   /** Returns the first slot that could hold the hash. */
   int seek(int hash) {
-    int slot = home(hash);
+    int home = home(hash);
+    // Most entries are this close to home, and counting has no branch to mispredict.
+    int slot = home + isBelow(home, hash) + isBelow(home + 1, hash) + isBelow(home + 2, hash);
     while (hashOf(get(slot)) < hash) {
       slot++;
     }
@@ -125,6 +128,10 @@ final class HashIndex {
 
   void free() {
     memory.free(address, bytes());
+  }
+
+  private int isBelow(int slot, int hash) {
+    return (int) ((hashOf(get(slot)) - hash) >>> (Long.SIZE - 1));
   }
 
   private boolean copyTo(HashIndex larger) {

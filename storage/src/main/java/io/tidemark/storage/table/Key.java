@@ -33,8 +33,14 @@ public final class Key {
   /** Returns 31 bits. They order scans on every copy, so they must never change. */
   static int hash(long seed, byte[] data, int at, int length) {
     long state = seed + length * FINISH;
-    for (; length > 0; length -= Long.BYTES, at += Long.BYTES) {
+    if (length > 0) {
       state = fold(state ^ Words.read(data, at, length), STEP);
+    }
+    // Most keys are one word, and even a loop that is not entered costs them time.
+    if (length > Long.BYTES) {
+      for (int done = Long.BYTES; done < length; done += Long.BYTES) {
+        state = fold(state ^ Words.read(data, at + done, length - done), STEP);
+      }
     }
     return (int) ((state * FINISH) >>> 33);
   }
@@ -55,8 +61,8 @@ public final class Key {
   /** Becomes a copy of a row's key. */
   public Key setFrom(long row) {
     int bytes = Row.keyLength(row);
-    if (copied.length < Words.padded(bytes)) {
-      copied = new byte[Words.padded(bytes)];
+    if (copied.length < bytes + Words.LOAD_SLACK_BYTES) {
+      copied = new byte[bytes + Words.LOAD_SLACK_BYTES];
     }
     Words.load(Row.key(row), bytes, copied, 0);
     return set(copied, 0, bytes);

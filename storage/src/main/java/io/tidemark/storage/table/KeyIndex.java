@@ -89,7 +89,7 @@ final class KeyIndex {
       long leaf = leaf(branch);
       for (; at < count(leaf); at++) {
         if ((to != null && compare(to, high, low, entry(leaf, at)) <= 0)
-            || !page.add(rowAt(leaf, at), 0)) {
+            || !page.add(rowAt(leaf, at))) {
           return;
         }
       }

@@ -1,5 +1,6 @@
 package io.tidemark.storage.table;
 
+import io.tidemark.storage.memory.Prefetch;
 import java.util.Arrays;
 
 /** The addresses of rows that follow each other in a scan. */
@@ -8,7 +9,10 @@ public final class Page {
   public static final int MAX_ROWS = 256;
 
   private long[] rows = new long[8];
+
+  /** All zero for an ordered table. */
   private int[] hashes = new int[8];
+
   private int size;
   private int limit;
   private boolean last = true;
@@ -39,22 +43,44 @@ public final class Page {
     last = true;
   }
 
-  /** Adds a row, or returns false if the page is full. An ordered table's hashes are all zero. */
-  public boolean add(long row, int hash) {
+  /** Adds a row, or returns false if the page is full. */
+  public boolean add(long row) {
     if (size == limit) {
       last = false;
       return false;
     }
     if (size == rows.length) {
-      rows = Arrays.copyOf(rows, Math.min(limit, size * 8));
-      hashes = Arrays.copyOf(hashes, rows.length);
+      resize(Math.min(limit, size * 8));
     }
-    rows[size] = row;
-    hashes[size++] = hash;
+    rows[size++] = row;
     return true;
   }
 
-  void prefetch() {
-    Prefetch.rows(rows, size);
+  /** Takes the entries from a slot on. Half the slots are empty, so it does not branch on that. */
+  void fill(HashIndex index, int slot, RowHeap heap) {
+    if (rows.length < limit) {
+      resize(limit);
+    }
+    int count = 0;
+    for (; count < limit && slot < index.capacity; slot++) {
+      long entry = index.get(slot);
+      rows[count] = entry;
+      count += (int) (~entry >>> (Long.SIZE - 1));
+    }
+    for (int i = 0; i < count; i++) {
+      hashes[i] = (int) HashIndex.hashOf(rows[i]);
+      rows[i] = heap.address((int) rows[i]);
+    }
+    size = count;
+    last = slot == index.capacity;
+  }
+
+  private void resize(int capacity) {
+    rows = Arrays.copyOf(rows, capacity);
+    hashes = Arrays.copyOf(hashes, capacity);
+  }
+
+  public void prefetch() {
+    Prefetch.each(rows, size, Row.USUAL_BYTES);
   }
 }

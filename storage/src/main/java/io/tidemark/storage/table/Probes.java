@@ -1,5 +1,6 @@
 package io.tidemark.storage.table;
 
+import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.types.BytesVector;
 
 /**
@@ -16,7 +17,9 @@ public final class Probes {
   private final int[] hashes;
   private final int[] slots;
   private final long[] rows;
+  private final long[] entries;
   private int first;
+  private long row;
 
   public Probes(RowMap map, BytesVector keys) {
     int capacity = Math.min(keys.size, MAX_KEYS);
@@ -25,6 +28,7 @@ public final class Probes {
     this.key = map.newKey();
     this.hashes = new int[capacity];
     this.slots = new int[capacity];
+    this.entries = new long[capacity];
     this.rows = new long[capacity];
   }
 
@@ -32,29 +36,39 @@ public final class Probes {
   public int prepare(int first) {
     this.first = first;
     int count = Math.min(keys.size - first, hashes.length);
+    HashIndex index = map.index;
     for (int i = 0; i < count; i++) {
       hashes[i] = Key.hash(map.seed, keys.data, keys.starts[first + i], keys.lengths[first + i]);
+      rows[i] = index.addressOf(index.home(hashes[i]));
     }
-    HashIndex index = map.index;
-    Prefetch.homes(index, hashes, count);
-    int hits = 0;
+    Prefetch.each(rows, count, HashIndex.USUAL_PROBE_BYTES);
+    long nowhere = index.addressOf(0);
     for (int i = 0; i < count; i++) {
       slots[i] = index.seek(hashes[i]);
-      long entry = index.get(slots[i]);
-      if (HashIndex.hashOf(entry) == hashes[i]) {
-        rows[hits++] = map.heap.address((int) entry);
-      }
+      entries[i] = index.get(slots[i]);
+      rows[i] =
+          HashIndex.hashOf(entries[i]) == hashes[i] ? map.heap.address((int) entries[i]) : nowhere;
     }
-    Prefetch.rows(rows, hits);
+    Prefetch.each(rows, count, Row.USUAL_BYTES);
     return first + count;
   }
 
-  /** As {@link RowMap#seek}, for a prepared key, which also becomes {@link #key}. */
+  /** As {@link RowMap#seek}, for a prepared key. It also sets {@link #key} and {@link #row}. */
   public int seek(int index) {
-    key.point(keys.data, keys.starts[index], keys.lengths[index], hashes[index - first]);
-    int slot = slots[index - first];
-    boolean hit = HashIndex.hashOf(map.index.get(slot)) == key.hash && key.matches(map.row(slot));
-    return hit ? slot : map.seek(key);
+    int i = index - first;
+    key.point(keys.data, keys.starts[index], keys.lengths[index], hashes[i]);
+    int slot = slots[i];
+    long entry = entries[i];
+    row = rows[i];
+    if (HashIndex.hashOf(entry) != key.hash || map.index.get(slot) != entry || !key.matches(row)) {
+      slot = map.seek(key);
+      row = slot < 0 ? Row.NONE : map.row(slot);
+    }
+    return slot;
+  }
+
+  public long row() {
+    return row;
   }
 
   public boolean isFor(RowMap other) {

@@ -3,7 +3,6 @@ package io.tidemark.storage.table;
 import io.tidemark.storage.format.Words;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.types.BytesVector;
-import java.util.Arrays;
 
 /**
  * The layout of a row off the heap. Key and value are each padded with zeros to whole words.
@@ -20,6 +19,9 @@ public final class Row {
   public static final int DELETED = -1;
 
   public static final int HEADER_BYTES = 16;
+
+  /** How much of a row is prefetched. */
+  static final int USUAL_BYTES = 56;
 
   private static final int KEY_LENGTH = 8;
   private static final int VALUE_LENGTH = 12;
@@ -78,9 +80,9 @@ public final class Row {
 
   public static byte[] keyBytes(long row) {
     int length = keyLength(row);
-    byte[] padded = new byte[Words.padded(length)];
-    Words.load(key(row), length, padded, 0);
-    return Arrays.copyOf(padded, length);
+    byte[] key = new byte[length];
+    Native.load(key(row), key, 0, length);
+    return key;
   }
 
   public static void addKey(long row, BytesVector keys) {
@@ -115,7 +117,7 @@ public final class Row {
   }
 
   private static void add(long address, int length, BytesVector vector) {
-    vector.reserveBytes(Words.padded(length));
+    vector.reserveBytes(length + Words.LOAD_SLACK_BYTES);
     Words.load(address, length, vector.data, vector.used);
     vector.addWritten(length);
   }

@@ -119,7 +119,7 @@ public final class RowMap {
       order.collect(from, after == null, to == null ? null : newKey().set(to), page);
     } else {
       int found = after == null ? ~0 : seek(newKey().set(after));
-      collectByHash(found < 0 ? ~found : found + 1, page);
+      page.fill(index, found < 0 ? ~found : found + 1, heap);
     }
     page.prefetch();
   }
@@ -129,16 +129,6 @@ public final class RowMap {
     index.free();
     if (order != null) {
       order.free();
-    }
-  }
-
-  private void collectByHash(int slot, Page page) {
-    for (; slot < index.capacity; slot++) {
-      long entry = index.get(slot);
-      if (entry != HashIndex.EMPTY
-          && !page.add(heap.address((int) entry), (int) HashIndex.hashOf(entry))) {
-        return;
-      }
     }
   }
 

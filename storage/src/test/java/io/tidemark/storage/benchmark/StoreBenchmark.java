@@ -9,8 +9,8 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.Store;
 import io.tidemark.storage.Stores;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.TestNode;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.lang.management.ManagementFactory;
@@ -57,8 +57,8 @@ public final class StoreBenchmark {
   }
 
   public static void main(String[] args) {
-    try (SystemPlatform one = platform(args[0], "leader");
-        SystemPlatform other = platform(args[0], "replica")) {
+    try (SystemPlatform one = TestNode.realPlatform(Path.of(args[0]), "leader");
+        SystemPlatform other = TestNode.realPlatform(Path.of(args[0]), "replica")) {
       try (Store leader = Stores.open(one, BUDGET_BYTES);
           Store replica = Stores.open(other, BUDGET_BYTES)) {
         StoreBenchmark benchmark = new StoreBenchmark(leader, replica);
@@ -71,12 +71,6 @@ public final class StoreBenchmark {
       Stores.open(other, BUDGET_BYTES).close();
       System.out.printf("restart: %d ms%n", (System.nanoTime() - start) / 1_000_000);
     }
-  }
-
-  private static SystemPlatform platform(String folder, String name) {
-    return new SystemPlatform(
-        new SystemPlatform.Settings(
-            new NodeId(name), "benchmark", "127.0.0.1:0", "127.0.0.1:0", Path.of(folder, name)));
   }
 
   private void fill() {

@@ -1,0 +1,50 @@
+package io.tidemark.storage.memory;
+
+/**
+ * Java has no prefetch instruction. A tight loop of loads that do not depend on each other does the
+ * same, since the processor has dozens of their misses in flight at once. It also pays before
+ * stores, whose misses are served nearly one by one.
+ */
+public final class Prefetch {
+  /** Written now and then, so that the compiler cannot drop the loads. */
+  static long sink;
+
+  private static final long UNLIKELY = 0x5bd1e995L;
+
+  private Prefetch() {}
+
+  /** Fetches up to a cache line's worth of bytes from each address. */
+  public static void each(long[] addresses, int count, int bytes) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += Native.getLong(addresses[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      sum += Native.getLong(addresses[i] + bytes - Long.BYTES);
+    }
+    consume(sum);
+  }
+
+  public static void range(byte[] data, int from, int bytes) {
+    long sum = 0;
+    int end = from + Math.min(bytes, data.length - from);
+    for (int at = from; at < end; at += Memory.CACHE_LINE_BYTES) {
+      sum += data[at];
+    }
+    consume(sum);
+  }
+
+  static void range(long address, int bytes) {
+    long sum = 0;
+    for (int at = 0; at < bytes; at += Memory.CACHE_LINE_BYTES) {
+      sum += Native.getLong(address + at);
+    }
+    consume(sum);
+  }
+
+  private static void consume(long sum) {
+    if (sum == UNLIKELY) {
+      sink = sum;
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.tidemark.storage;
+
+import static io.tidemark.storage.Rows.STOCK;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.fakes.SimulatedDisk;
+import io.tidemark.runtime.Disk;
+import io.tidemark.types.Stamp;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+
+class DurabilityTest extends StoreStory {
+  @Test
+  void aRolledBackDeltaStaysAway() {
+    Rows.put(shard(), STOCK, "lamp", "5");
+    commit();
+    Rows.put(shard(), STOCK, "desk", "rolled back");
+    seal();
+    node.sync();
+    shard().rollBackTo(1);
+    node.sync();
+    node.machine.restart();
+    assertThat(shard().head()).isEqualTo(new Stamp(1, 1));
+
+    shard().seal(new Stamp(2, 2));
+    node.sync();
+    node.machine.restart();
+    assertThat(Rows.scan(shard().snapshot(new Stamp(2, 2)), STOCK)).isEqualTo(Map.of("lamp", "5"));
+  }
+
+  @Test
+  void creatingAndRemovingAreDurableAfterASync() {
+    Rows.put(shard(), STOCK, "lamp", "5");
+    node.store.create(7);
+    commit();
+    node.store.create(0);
+    node.store.remove(7);
+    node.sync();
+    node.machine.restart();
+
+    assertThat(node.store.shards().stream()).containsExactly(0);
+    assertThat(shard().head()).isEqualTo(Stamp.ORIGIN);
+  }
+
+  @Test
+  void afterOneFailedSyncAllLaterOnesFail() {
+    commit();
+    seal();
+    node.machine.disk().failSyncs(true);
+    assertThat(node.sync()).isFalse();
+    node.machine.disk().failSyncs(false);
+
+    CompletableFuture<Void> later = node.store.sync();
+    settle();
+    assertThat(later.exceptionNow()).isInstanceOf(StorageFailure.class);
+  }
+
+  @Test
+  void aFullDiskFailsTheSyncAndLosesNothingThatWasSynced() {
+    Rows.put(shard(), STOCK, "lamp", "5");
+    commit();
+    node.machine.disk().setCapacity(node.machine.disk().usedBytes() + 10);
+    Rows.put(shard(), STOCK, "lamp", "6");
+    seal();
+    assertThat(node.sync()).isFalse();
+
+    node.machine.restart();
+    assertThat(stockOf("lamp")).isEqualTo("5");
+  }
+
+  @Test
+  void anyDamagedByteLeavesTheCopyOlderOrMissingButNeverWrong() {
+    Rows.put(shard(), STOCK, "filler", "x".repeat(20_000));
+    commit();
+    Rows.put(shard(), STOCK, "filler", null);
+    for (int epoch = 2; epoch <= 6; epoch++) {
+      Rows.put(shard(), STOCK, "lamp", "epoch " + epoch);
+      commit();
+      settle();
+    }
+    SimulatedDisk disk = node.machine.disk();
+    SimulatedDisk.Image sound = disk.copy();
+    Set<Long> heads = new TreeSet<>();
+    for (int trial = 0; trial < 1000; trial++) {
+      node.machine.kill();
+      disk.restore(sound);
+      disk.flipRandomByte(_ -> true);
+      node.machine.start();
+      heads.add(shard() == null ? -1 : shard().head().epoch());
+      if (shard() != null) {
+        assertThat(stockOf("lamp")).isEqualTo("epoch " + shard().head().epoch());
+      }
+    }
+    assertThat(heads).contains(-1L, 3L, 5L);
+  }
+
+  @Test
+  void filesOfALaterFormatAreRefusedAndLeftAlone() {
+    commit();
+    Disk folder = node.machine.platform().disk().folder("shards");
+    ByteBuffer manifest =
+        ByteBuffer.allocate(10).order(ByteOrder.LITTLE_ENDIAN).put(8, new byte[] {'M', 2});
+    CRC32C checksum = new CRC32C();
+    checksum.update(manifest.array(), 8, 2);
+    try (Disk.File file = folder.create("manifest")) {
+      file.append(manifest.putInt(0, 10).putInt(4, (int) checksum.getValue()));
+    }
+    List<String> before = folder.list();
+
+    assertThatThrownBy(() -> Stores.open(node.machine.platform(), BUDGET_BYTES))
+        .isInstanceOf(StorageFailure.class)
+        .hasMessageContaining("format version 2");
+    assertThat(folder.list()).isEqualTo(before);
+  }
+}
