@@ -53,8 +53,7 @@ class PostgresAgreementTest {
   }
 
   static Stream<String> generated() {
-    return IntStream.range(0, Integer.getInteger("queries", 1000))
-        .mapToObj(seed -> new RandomQueries(seed).query());
+    return IntStream.range(0, 1000).mapToObj(seed -> new RandomQueries(seed).query());
   }
 
   @ParameterizedTest

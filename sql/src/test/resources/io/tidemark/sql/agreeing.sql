@@ -205,6 +205,7 @@ select a, (select b from u where u.a = t.a) from t where a <> 2
 select a, (select count(*) from u where u.a = t.a), (select sum(d) + t.b from u where u.b < t.a) from t
 select a, (select b from u where u.a = t.a order by b desc limit 1) from t
 select a, (select t.b), (select count(*) from u where t.a is null) from t
+select (select max(s.n::text || u.a) from u where u.d = s.n) from (values (1.5::numeric(2, 1))) s (n)
 select (select count(*) from u where u.a = t.a having count(*) < 2) from t
 select * from t where exists (select 1 from u where u.a = t.a and u.b > t.b)
 select * from t where not exists (select * from u where u.a = t.a)

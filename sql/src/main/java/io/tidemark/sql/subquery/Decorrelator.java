@@ -161,7 +161,7 @@ final class Decorrelator {
     return Stream.of(call.arguments(), call.arguments().reversed())
         .filter(pair -> pair.getFirst().equals(column))
         .map(List::getLast)
-        .filter(value -> value.type().kind() == column.type().kind())
+        .filter(value -> value.type().equals(column.type()))
         .filter(value -> Exprs.readsOnly(value, available))
         .findFirst();
   }
