@@ -3,26 +3,22 @@ package io.tidemark.bench.check;
 import io.tidemark.bench.check.ExpectedTable.Heading;
 import io.tidemark.bench.watch.Offsets;
 import io.tidemark.bench.wire.Gateway;
-import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
-import java.time.OffsetDateTime;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 
 /** An open transaction, which keeps one epoch readable until its tables have been checked. */
 public final class HeldEpoch implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
-  private static final int FETCH_ROWS = 50_000;
-
-  /** Stands for a NULL, or for a value with other digits than the column's unit has. */
-  private static final long MALFORMED = Long.MIN_VALUE;
 
   private final Connection connection;
   private final Offsets offsets;
@@ -35,7 +31,9 @@ public final class HeldEpoch implements AutoCloseable {
   /** Holds the latest epoch. */
   public static HeldEpoch open(Gateway gateway, int partitions) throws SQLException {
     Connection connection = gateway.connect(PATIENCE);
-    try {
+    try (Statement statement = connection.createStatement()) {
+      // The driver asks for the zone of this machine.
+      statement.execute("SET TIME ZONE 'UTC'");
       connection.setAutoCommit(false);
       return new HeldEpoch(
           connection,
@@ -63,20 +61,16 @@ public final class HeldEpoch implements AutoCloseable {
     String place = "epoch %d, %s (%s): ".formatted(offsets.epoch(), table.name(), names);
     BitSet seen = new BitSet(table.slots());
     long[] row = new long[headings.size()];
-    try (PreparedStatement scan =
-        connection.prepareStatement("SELECT " + names + " FROM " + table.name())) {
-      scan.setFetchSize(FETCH_ROWS);
-      try (ResultSet rows = scan.executeQuery()) {
-        while (rows.next()) {
-          verdict.rows++;
-          for (int i = 0; i < row.length; i++) {
-            row[i] = read(rows, i + 1, headings.get(i).unit());
-          }
-          String fault = faultOf(table, row, seen);
-          if (fault != null) {
-            verdict.addWrong(place + Arrays.toString(row) + fault);
-          }
-        }
+    CopyRows parser = new CopyRows(headings);
+    CopyOut copy =
+        connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyOut("COPY (SELECT " + names + " FROM " + table.name() + ") TO STDOUT");
+    for (byte[] line; (line = copy.readFromCopy()) != null; verdict.rows++) {
+      String fault = parser.parse(line, row) ? faultOf(table, row, seen) : " is malformed";
+      if (fault != null) {
+        verdict.addWrong(place + new String(line, StandardCharsets.UTF_8).strip() + fault);
       }
     }
     for (int slot = seen.nextClearBit(0);
@@ -99,25 +93,5 @@ public final class HeldEpoch implements AutoCloseable {
     }
     seen.set((int) slot);
     return Arrays.equals(row, expected) ? null : " should be " + Arrays.toString(expected);
-  }
-
-  private static long read(ResultSet rows, int column, ExpectedTable.Unit unit)
-      throws SQLException {
-    return switch (unit) {
-      case COUNT -> unscaled(rows.getBigDecimal(column), 0);
-      case CENTS -> unscaled(rows.getBigDecimal(column), 2);
-      case MILLIS -> {
-        OffsetDateTime time = rows.getObject(column, OffsetDateTime.class);
-        yield time == null || time.getNano() % 1_000_000 != 0
-            ? MALFORMED
-            : time.toInstant().toEpochMilli();
-      }
-    };
-  }
-
-  private static long unscaled(@Nullable BigDecimal value, int scale) {
-    return value == null || value.scale() != scale || value.precision() > 18
-        ? MALFORMED
-        : value.movePointRight(scale).longValue();
   }
 }
