@@ -36,6 +36,7 @@
     <module>fakes</module>
     <module>testkit</module>
     <module>bench</module>
+    <module>simulation</module>
     <module>system-tests</module>
   </modules>
 

@@ -67,9 +67,10 @@ public final class ClusterClient implements Cluster {
     this.localShards = localShards;
     loop = platform.newLoop("client");
     feed = new EpochFeed(platform.network(), this::snapshotOf);
-    confirmer = new Confirmer(platform, loop, coordinators, feed);
-    reads = new ReadRouter(platform, feed);
     lease = new Lease(platform, coordinators, feed);
+    confirmer = new Confirmer(platform, loop, coordinators, feed, lease);
+    reads = new ReadRouter(platform, feed);
+
     visibility = new Visibility(platform.clock(), loop, feed, confirmer);
     commands = new Requester(platform, Duration.ofMillis(300));
     writes = new Requester(platform, Duration.ofSeconds(1));

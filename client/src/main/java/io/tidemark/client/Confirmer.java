@@ -1,7 +1,5 @@
 package io.tidemark.client;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.client.Cluster.Confirmation;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
@@ -19,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +40,7 @@ final class Confirmer {
   private final List<NodeId> coordinators;
   private final int majority;
   private final EpochFeed feed;
+  private final Lease lease;
 
   // All of these are guarded by this.
   private final List<Group> groups = new ArrayList<>();
@@ -60,10 +58,6 @@ final class Confirmer {
 
     Group(long sinceNanos) {
       this.sinceNanos = sinceNanos;
-    }
-
-    void finish(Consumer<Confirmation> outcome) {
-      callbacks.forEach((executor, own) -> executor.execute(() -> own.forEach(outcome)));
     }
   }
 
@@ -83,13 +77,14 @@ final class Confirmer {
     }
   }
 
-  Confirmer(Platform platform, Loop loop, List<NodeId> coordinators, EpochFeed feed) {
+  Confirmer(Platform platform, Loop loop, List<NodeId> coordinators, EpochFeed feed, Lease lease) {
     this.network = platform.network();
     this.clock = platform.clock();
     this.loop = loop;
     this.coordinators = coordinators;
     this.majority = coordinators.size() / 2 + 1;
     this.feed = feed;
+    this.lease = lease;
     this.quickest = coordinators;
     // Answers to an earlier process of this node must not pass for answers to this one.
     this.rounds = platform.newRandom().nextLong();
@@ -129,6 +124,7 @@ final class Confirmer {
       }
       round = null;
       quickest = current.answered;
+      lease.confirming(0);
       told = current.told;
       for (Group group : groups) {
         group.neededEpoch =
@@ -150,7 +146,9 @@ final class Confirmer {
         loop.schedule(Duration.ofNanos(Math.max(0, pauseNanos)), this::startRound);
       }
     }
-    served.forEach(group -> group.finish(callback -> callback.confirmed(requireNonNull(told))));
+    if (told != null) {
+      served.forEach(group -> serve(group, told));
+    }
   }
 
   /**
@@ -167,6 +165,7 @@ final class Confirmer {
         round.askedNanos = now;
         repeated = groups.isEmpty() ? null : round;
         round = repeated;
+        lease.confirming(repeated == null ? 0 : repeated.request.knowledge().epoch());
       }
     }
     SqlException cause =
@@ -175,12 +174,28 @@ final class Confirmer {
             feed.newest() == null
                 ? "the cluster is starting"
                 : "this gateway cannot reach a majority of the coordinators");
-    expired.forEach(group -> group.finish(callback -> callback.failed(cause)));
+    expired.forEach(group ->
+        group.callbacks.forEach((executor, own) ->
+            executor.execute(() -> own.forEach(callback -> callback.failed(cause)))));
     if (repeated == null) {
       startRound();
     } else {
       ask(coordinators, repeated);
     }
+  }
+
+  /**
+   * Holds the epoch until the callbacks have run, however long their executors take to get there.
+   */
+  private void serve(Group group, Snapshot snapshot) {
+    group.callbacks.forEach((executor, own) -> {
+      Snapshot.Hold hold = snapshot.hold();
+      executor.execute(() -> {
+        try (hold) {
+          own.forEach(callback -> callback.confirmed(snapshot));
+        }
+      });
+    });
   }
 
   private void startRound() {
@@ -201,7 +216,9 @@ final class Confirmer {
               new ToCoordinator.Confirm(++rounds, feed.knowledge(newest)), newest, clock.nanos());
       round = started;
       asked = quickest;
+      lease.confirming(started.request.knowledge().epoch());
     }
+    lease.renewIfOverdue();
     ask(asked, started);
   }
 

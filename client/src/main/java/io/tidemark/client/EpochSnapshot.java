@@ -106,7 +106,11 @@ final class EpochSnapshot implements Snapshot {
 
   @Override
   public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
-    return client.reads().read(stamp, shard, request, bulk);
+    // Another copy may be asked long after the epoch would otherwise have been given up.
+    Hold hold = hold();
+    CompletableFuture<byte[]> result = client.reads().read(stamp, shard, request, bulk);
+    var _ = result.whenComplete((_, _) -> hold.close());
+    return result;
   }
 
   /** Returns the epochs that users had pinned when this one was announced. */

@@ -11,11 +11,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 
-/** What a gateway needs kept readable, as its heartbeats tell the coordinators. */
+/**
+ * What a gateway needs kept readable, as its heartbeats tell the coordinators. Safe from any
+ * thread.
+ */
 final class Lease {
   /** Short queries register nothing, and have at least this long to read their epoch. */
   private static final long SHORT_QUERY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long OVERDUE_NANOS = Duration.ofMillis(250).toNanos();
 
   private final Platform platform;
   private final List<NodeId> coordinators;
@@ -24,6 +30,8 @@ final class Lease {
   private final Map<Long, Integer> held = new ConcurrentHashMap<>();
   private final Deque<Sample> recent = new ArrayDeque<>();
   private long sequence;
+  private volatile long renewedNanos;
+  private volatile long confirmingEpoch;
 
   private record Sample(long atNanos, long epoch) {}
 
@@ -32,9 +40,9 @@ final class Lease {
     this.coordinators = coordinators;
     this.feed = feed;
     this.incarnation = platform.newRandom().nextLong();
+    this.renewedNanos = platform.clock().nanos();
   }
 
-  /** Safe from any thread. */
   Snapshot.Hold hold(long epoch) {
     held.merge(epoch, 1, Integer::sum);
     AtomicBoolean closed = new AtomicBoolean();
@@ -45,8 +53,24 @@ final class Lease {
     };
   }
 
-  void renew() {
+  /** Keeps the epoch that a round is confirming, or with 0 none. */
+  void confirming(long epoch) {
+    confirmingEpoch = epoch;
+  }
+
+  /**
+   * Coordinators assume that a gateway stops serving new epochs when it falls silent, so one whose
+   * heartbeat is starved must speak up before it does.
+   */
+  void renewIfOverdue() {
+    if (platform.clock().nanos() - renewedNanos > OVERDUE_NANOS) {
+      renew();
+    }
+  }
+
+  synchronized void renew() {
     long now = platform.clock().nanos();
+    renewedNanos = now;
     ToCoordinator.Knowledge knowledge = feed.knowledge(feed.newest());
     if (knowledge.epoch() > 0) {
       recent.add(new Sample(now, knowledge.epoch()));
@@ -62,7 +86,11 @@ final class Lease {
             ++sequence,
             knowledge,
             floor,
-            held.keySet().stream().sorted().toList());
+            Stream.concat(Stream.of(confirmingEpoch), held.keySet().stream())
+                .filter(epoch -> epoch > 0)
+                .distinct()
+                .sorted()
+                .toList());
     coordinators.forEach(node -> platform.network().send(node, Channel.COORDINATOR, status));
   }
 }

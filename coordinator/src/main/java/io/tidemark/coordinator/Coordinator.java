@@ -28,6 +28,7 @@ import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,18 +75,26 @@ public final class Coordinator {
     tickedNanos = platform.clock().nanos();
   }
 
-  /** Starts the role, which runs for as long as the node lives. */
+  /**
+   * Starts the role, which runs for as long as the node lives.
+   *
+   * @param lost the coordinators that the operator has given up on
+   */
   public static void start(
       Platform platform,
       List<NodeId> coordinators,
+      Set<NodeId> lost,
       Connectors connectors,
       Supervisor.Formation formation) {
     Coordinator coordinator = new Coordinator(platform, coordinators, connectors, formation);
-    coordinator.loop.execute(coordinator::open);
+    coordinator.loop.execute(() -> coordinator.open(lost));
   }
 
-  private void open() {
+  private void open(Set<NodeId> lost) {
     log = ReplicatedLogs.open(platform, loop, coordinators, new Applier());
+    if (!lost.isEmpty()) {
+      log.proceedWithout(lost);
+    }
     network.listen(
         Channel.COORDINATOR,
         ToCoordinator.class,
@@ -117,8 +126,7 @@ public final class Coordinator {
   }
 
   private void heartbeat() {
-    ToCoordinator status =
-        new ToCoordinator.CoordinatorStatus(log().isCaughtUp() ? null : log().waitingFor());
+    ToCoordinator status = new ToCoordinator.CoordinatorStatus(log().waitingFor());
     coordinators.forEach(node -> network.send(node, Channel.COORDINATOR, status));
     announce();
   }

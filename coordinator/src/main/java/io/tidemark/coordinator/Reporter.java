@@ -86,7 +86,7 @@ final class Reporter {
     } else if (workers.isHeard(node) && !workers.isUp(node)) {
       state = "faulty";
       detail = workers.status(node).fault();
-    } else if (peer != null && peer.status.waitingFor() != null) {
+    } else if (peer != null && !peer.status.waitingFor().isEmpty()) {
       detail = peer.status.waitingFor();
     } else if (missing > 0) {
       detail = missing + " copies are not in sync";

@@ -78,9 +78,9 @@ public sealed interface ToCoordinator {
   /**
    * A coordinator's heartbeat.
    *
-   * @param waitingFor what keeps it from voting, or null if it is caught up
+   * @param waitingFor what keeps it from taking part, or an empty string
    */
-  record CoordinatorStatus(@Nullable String waitingFor) implements ToCoordinator {}
+  record CoordinatorStatus(String waitingFor) implements ToCoordinator {}
 
   /** Asks for the highest epoch that the coordinator knows of, and tells it of the gateway's. */
   record Confirm(long round, Knowledge knowledge) implements ToCoordinator {}

@@ -107,6 +107,14 @@ final class NodeCommand implements Callable<Integer> {
   boolean createCluster;
 
   @Option(
+      names = "--lost-coordinators",
+      paramLabel = "NAME",
+      split = ",",
+      description =
+          "Coordinators that are gone for good, so that this one need not wait for them. Epochs that only they held are lost.")
+  Set<NodeId> lostCoordinators = Set.of();
+
+  @Option(
       names = "--shards",
       paramLabel = "N",
       converter = Positive.class,
@@ -146,6 +154,7 @@ final class NodeCommand implements Callable<Integer> {
         Objects.requireNonNullElse(advertise, listen).toString(),
         sql.resolve(),
         addresses,
+        lostCoordinators,
         Objects.requireNonNullElse(machine, name),
         lanes,
         memoryBytes,

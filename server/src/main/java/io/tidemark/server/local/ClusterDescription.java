@@ -65,6 +65,7 @@ public record ClusterDescription(
         peerAddress(index),
         new InetSocketAddress(InetAddress.ofLiteral(HOST), sqlPort(index)),
         coordinators,
+        Set.of(),
         // Each node stands for a machine, so that the copies of a shard go to different nodes.
         name.name(),
         Math.ceilDiv(Runtime.getRuntime().availableProcessors(), nodes),

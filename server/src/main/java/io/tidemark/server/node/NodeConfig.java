@@ -13,6 +13,8 @@ import java.util.SortedMap;
  * @param listen the {@code host:port} for traffic between nodes
  * @param advertise the {@code host:port} at which other nodes reach it
  * @param coordinators every coordinator's advertised address
+ * @param lostCoordinators those that the operator says are gone for good, with all that only they
+ *     held
  * @param machine copies of a shard go on different machines where there are enough
  * @param lanes how many threads run the dataflow
  * @param shards how many shards a new cluster gets
@@ -27,6 +29,7 @@ public record NodeConfig(
     String advertise,
     InetSocketAddress sqlAddress,
     SortedMap<NodeId, String> coordinators,
+    Set<NodeId> lostCoordinators,
     String machine,
     int lanes,
     long memoryBytes,

@@ -26,6 +26,7 @@ public final class Roles {
       Coordinator.start(
           platform,
           coordinators,
+          config.lostCoordinators(),
           connectors,
           new Supervisor.Formation(config.shards(), config.workers()));
     }

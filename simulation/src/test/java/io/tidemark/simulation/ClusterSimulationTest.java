@@ -1,0 +1,56 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Set {@code -Dseeds=N} and {@code -DfirstSeed=S} for a longer run, or to repeat one that failed.
+ */
+class ClusterSimulationTest {
+  private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
+  private static final int SEEDS = Integer.getInteger("seeds", 200);
+
+  @Test
+  void promisesHoldThroughRandomFaultsAndTheClusterRecovers() {
+    SortedMap<Long, AssertionError> failures = Collections.synchronizedSortedMap(new TreeMap<>());
+    List<Run.Summary> runs =
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+            .parallel()
+            .mapToObj(seed -> {
+              try {
+                return Run.of(seed);
+              } catch (AssertionError e) {
+                failures.put(seed, e);
+                return null;
+              }
+            })
+            .filter(Objects::nonNull)
+            .toList();
+
+    failures.forEach((seed, failure) ->
+        System.out.printf(
+            "Seed %d: %.300s%n", seed, String.valueOf(failure.getCause()).replace('\n', ' ')));
+    if (!failures.isEmpty()) {
+      throw failures.firstEntry().getValue();
+    }
+    System.out.printf(
+        "%d seeds: %d faults, %d epochs read in full, %d inserts confirmed%n",
+        SEEDS,
+        runs.stream().mapToInt(run -> run.faults().size()).sum(),
+        runs.stream().mapToInt(Run.Summary::epochsChecked).sum(),
+        runs.stream().mapToInt(Run.Summary::writesConfirmed).sum());
+    assertThat(runs).allSatisfy(run -> assertThat(run.epochsChecked()).isPositive());
+  }
+
+  @Test
+  void theSameSeedGivesTheSameRun() {
+    assertThat(Run.of(FIRST_SEED)).isEqualTo(Run.of(FIRST_SEED));
+  }
+}

@@ -1,0 +1,134 @@
+package io.tidemark.simulation;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.plan.Relation;
+import io.tidemark.types.Batch;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Reads each source from the {@link EventLog} of its name. */
+record LogConnectors(Map<String, EventLog> logs) implements Connectors {
+  @Override
+  public SourceMonitor monitor(Relation.Source source) {
+    EventLog log = logs.get(source.name());
+    return new SourceMonitor() {
+      @Override
+      public Finding latest() {
+        return log.isReachable()
+            ? new Found("log", new long[log.ends().length], log.ends())
+            : new Unreachable("the log is down");
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public SourceReader reader(Relation.Source source, BitSet columns) {
+    return new Reader(logs.get(source.name()), source.types());
+  }
+
+  private static final class Reader implements SourceReader {
+    /** Few, so that replays and backlogs span several epochs. */
+    private static final int EVENTS_PER_POLL = 3;
+
+    private final EventLog log;
+    private final List<SqlType> types;
+    private final SortedMap<Integer, Long> positions = new TreeMap<>();
+    private final Map<Integer, Long> limits = new HashMap<>();
+
+    Reader(EventLog log, List<SqlType> types) {
+      this.log = log;
+      this.types = types;
+    }
+
+    @Override
+    public void seek(String identity, int partition, long offset) {
+      positions.put(partition, offset);
+    }
+
+    @Override
+    public void unassign(int partition) {
+      positions.remove(partition);
+    }
+
+    @Override
+    public void limit(int partition, long endOffset) {
+      limits.put(partition, endOffset);
+    }
+
+    @Override
+    public int poll(int maxEvents, long horizonMillis, Sink sink) {
+      if (!log.isReachable()) {
+        return 0;
+      }
+      Vector[] columns = Batch.vectorsOf(types);
+      positions.replaceAll(
+          (partition, position) -> read(partition, position, horizonMillis, columns, sink));
+      if (columns[0].size > 0) {
+        sink.events(new Batch(columns, columns[0].size));
+      }
+      return columns[0].size;
+    }
+
+    private long read(int partition, long from, long horizonMillis, Vector[] columns, Sink sink) {
+      long end = Math.min(log.ends()[partition], limits.getOrDefault(partition, UNLIMITED));
+      long position = from;
+      for (int i = 0; i < EVENTS_PER_POLL; i++) {
+        EventLog.Event event = log.next(partition, position);
+        if (event == null || event.offset() >= end) {
+          return Math.max(position, end);
+        }
+        if (event.timeMillis() > horizonMillis) {
+          break;
+        }
+        if (event.amount() == null) {
+          sink.rejected(partition, event.offset(), "unreadable", new byte[] {'?'});
+        } else {
+          ((LongVector) columns[0]).add(event.payer());
+          ((LongVector) columns[1]).add(event.payee());
+          ((LongVector) columns[2]).add(event.amount());
+        }
+        position = event.offset() + 1;
+      }
+      return position;
+    }
+
+    @Override
+    public long position(int partition) {
+      return positions.get(partition);
+    }
+
+    @Override
+    public Backlog backlog() {
+      List<EventLog.Event> heads =
+          positions.entrySet().stream()
+              .map(at -> log.next(at.getKey(), at.getValue()))
+              .filter(Objects::nonNull)
+              .toList();
+      return new Backlog(
+          heads.size(),
+          heads.stream().mapToLong(EventLog.Event::timeMillis).min().orElse(UNLIMITED));
+    }
+
+    @Override
+    public Optional<String> failure() {
+      return Optional.empty();
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,163 @@
+package io.tidemark.simulation;
+
+import io.tidemark.fakes.SimulatedDisk;
+import io.tidemark.fakes.SimulatedNetwork;
+import io.tidemark.fakes.SimulatedNode;
+import io.tidemark.fakes.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Brings faults about at random, several at a time. Only one node loses or damages its disk in a
+ * run, though it may do so often, because two such losses at once can take all copies of an epoch.
+ */
+final class Nemesis {
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final Bank bank;
+  private final SimulatedNode unlucky;
+  private final List<SimulatedDisk.Image> oldDisks = new ArrayList<>();
+  private final List<String> history = new ArrayList<>();
+  private boolean stopped;
+
+  private enum Fault {
+    KILL,
+    CRASH,
+    CRASH_WHILE_WRITING,
+    POWER_CUT,
+    PAUSE,
+    ISOLATE,
+    CUT_ONE_WAY,
+    LOSS,
+    REORDERING,
+    SLOW_NODE,
+    CLOCK_JUMP,
+    LOG_DOWN,
+    WIPED_DISK,
+    OLD_DISK,
+    DAMAGED_DISK,
+    FULL_DISK,
+    FAILING_FSYNC
+  }
+
+  Nemesis(Simulation simulation, Bank bank) {
+    this.simulation = simulation;
+    this.random = simulation.random();
+    this.bank = bank;
+    this.unlucky = anyNode();
+  }
+
+  /** Returns the faults so far, for a failed run's message. */
+  List<String> history() {
+    return history;
+  }
+
+  void start() {
+    simulation.schedule(
+        Duration.ofMillis(random.nextInt(100, 5000)),
+        () -> {
+          if (!stopped) {
+            oldDisks.add(unlucky.disk().copy());
+            strike(Fault.values()[random.nextInt(Fault.values().length)], anyNode());
+            start();
+          }
+        });
+  }
+
+  /** Ends all faults, and starts the nodes that are down. */
+  void heal() {
+    stopped = true;
+    simulation.network().heal();
+    bank.logs.values().forEach(log -> log.setReachable(true));
+    simulation.nodes().forEach(Nemesis::restore);
+  }
+
+  private void strike(Fault fault, SimulatedNode node) {
+    Duration length =
+        Duration.ofMillis(random.nextInt(4) == 0 ? random.nextInt(300) : random.nextInt(300, 6000));
+    SimulatedNode victim = fault.compareTo(Fault.WIPED_DISK) >= 0 ? unlucky : node;
+    history.add("%s: %s of %s for %s".formatted(simulation.now(), fault, victim.id(), length));
+    Runnable undo = () -> restore(victim);
+    switch (fault) {
+      case KILL -> ifRunning(victim, SimulatedNode::kill);
+      case CRASH -> ifRunning(victim, SimulatedNode::crash);
+      case CRASH_WHILE_WRITING ->
+          ifRunning(victim, running -> running.crashAtDiskChange(random.nextInt(1, 20)));
+      case POWER_CUT -> {
+        simulation.nodes().forEach(each -> ifRunning(each, SimulatedNode::crash));
+        undo =
+            () ->
+                simulation
+                    .nodes()
+                    .forEach(each ->
+                        simulation.schedule(
+                            Duration.ofMillis(random.nextInt(1000)), () -> restore(each)));
+      }
+      case PAUSE -> ifRunning(victim, SimulatedNode::pause);
+      case ISOLATE, CUT_ONE_WAY, LOSS, REORDERING -> {
+        disturbNetwork(fault, victim);
+        undo = simulation.network()::heal;
+      }
+      case SLOW_NODE -> victim.slowLoops(_ -> true, Duration.ofMillis(random.nextInt(5, 200)));
+      case CLOCK_JUMP -> victim.jumpWallClock(Duration.ofSeconds(random.nextInt(-7200, 7200)));
+      case LOG_DOWN -> {
+        bank.logs.get("cheques").setReachable(false);
+        undo = () -> bank.logs.get("cheques").setReachable(true);
+      }
+      case WIPED_DISK -> swapDisk(SimulatedDisk::wipe);
+      case OLD_DISK ->
+          swapDisk(disk -> disk.restore(oldDisks.get(random.nextInt(oldDisks.size()))));
+      case DAMAGED_DISK -> swapDisk(disk -> disk.flipRandomByte(_ -> true));
+      case FULL_DISK -> victim.disk().setCapacity(victim.disk().usedBytes());
+      case FAILING_FSYNC -> victim.disk().failSyncs(true);
+    }
+    simulation.schedule(length, undo);
+  }
+
+  private void disturbNetwork(Fault fault, SimulatedNode node) {
+    SimulatedNetwork network = simulation.network();
+    switch (fault) {
+      case ISOLATE ->
+          network.isolate(
+              random.nextBoolean() ? List.of(node.id()) : List.of(node.id(), anyNode().id()));
+      case CUT_ONE_WAY ->
+          simulation.nodes().stream()
+              .filter(other -> other != node && random.nextBoolean())
+              .forEach(other -> network.cut(node.id(), other.id()));
+      case LOSS -> network.setLoss(random.nextDouble(0.001, 0.1));
+      default ->
+          network.setReordering(
+              random.nextDouble(0.01, 0.3), Duration.ofMillis(random.nextInt(5, 2000)));
+    }
+  }
+
+  private void swapDisk(Consumer<SimulatedDisk> change) {
+    ifRunning(unlucky, SimulatedNode::crash);
+    change.accept(unlucky.disk());
+  }
+
+  private static void restore(SimulatedNode node) {
+    node.disk().setCapacity(Long.MAX_VALUE);
+    node.disk().failSyncs(false);
+    node.disk().losePowerAtChange(0);
+    node.restoreLoopSpeed();
+    if (!node.isRunning()) {
+      node.start();
+    } else if (node.isPaused()) {
+      node.resume();
+    }
+  }
+
+  private static void ifRunning(SimulatedNode node, Consumer<SimulatedNode> action) {
+    if (node.isRunning()) {
+      action.accept(node);
+    }
+  }
+
+  private SimulatedNode anyNode() {
+    return simulation.nodes().get(random.nextInt(simulation.nodes().size()));
+  }
+}

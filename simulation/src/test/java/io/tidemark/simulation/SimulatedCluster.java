@@ -1,0 +1,78 @@
+package io.tidemark.simulation;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.consensus.ReplicatedLogs;
+import io.tidemark.fakes.SimulatedNode;
+import io.tidemark.fakes.Simulation;
+import io.tidemark.protocol.Role;
+import io.tidemark.server.node.NodeConfig;
+import io.tidemark.server.node.Roles;
+import io.tidemark.types.NodeId;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Nodes of production code in a simulation. The first three coordinate, and all work and serve. */
+final class SimulatedCluster {
+  private static final int SHARDS = 6;
+  private static final int COORDINATORS = 3;
+
+  private final Simulation simulation;
+  private final SortedMap<NodeId, Session> sessions = new TreeMap<>();
+
+  SimulatedCluster(Simulation simulation, int nodes, Connectors connectors) {
+    this.simulation = simulation;
+    simulation.network().requireIntroductions();
+    List<NodeId> names = IntStream.range(0, nodes).mapToObj(i -> new NodeId("n" + i)).toList();
+    SortedMap<NodeId, String> coordinators = new TreeMap<>();
+    names.subList(0, COORDINATORS).forEach(name -> coordinators.put(name, name + ":1"));
+    for (NodeId name : names) {
+      boolean coordinates = coordinators.containsKey(name);
+      NodeConfig config =
+          new NodeConfig(
+              name,
+              "simulated",
+              coordinates ? EnumSet.allOf(Role.class) : EnumSet.of(Role.WORKER, Role.GATEWAY),
+              Path.of("unused"),
+              name + ":1",
+              name + ":1",
+              InetSocketAddress.createUnresolved("unused", 0),
+              coordinators,
+              Set.of(),
+              name.name(),
+              2,
+              1 << 28,
+              SHARDS,
+              nodes);
+      SimulatedNode node =
+          simulation.addNode(
+              name,
+              platform ->
+                  sessions.put(
+                      name,
+                      new Session(
+                          Roles.start(config, platform, connectors).orElseThrow(),
+                          platform.newLoop("session"))));
+      if (coordinates) {
+        ReplicatedLogs.create(node.disk().root(), List.copyOf(coordinators.keySet()));
+      }
+    }
+    simulation.nodes().forEach(SimulatedNode::start);
+  }
+
+  /** Returns the session of the node's latest process, or null if that does not run now. */
+  Session sessionOn(SimulatedNode node) {
+    return node.isRunning() && !node.isPaused() ? sessions.get(node.id()) : null;
+  }
+
+  /** Returns a session on a random running node, or null if the one drawn does not run. */
+  Session anySession() {
+    return sessionOn(
+        simulation.nodes().get(simulation.random().nextInt(simulation.nodes().size())));
+  }
+}
