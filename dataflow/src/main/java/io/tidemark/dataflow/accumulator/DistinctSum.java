@@ -9,7 +9,6 @@ import io.tidemark.types.DecimalVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.KeyCodec;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DistinctSum extends DistinctCount {
   private final Accumulator sum;
-  private final List<Accumulator> parts = new ArrayList<>();
+
   private final @Nullable Accumulator plainSum;
   private final DecimalVector plainResults = new DecimalVector();
   private final BytesVector queued = new BytesVector();
@@ -34,26 +33,14 @@ final class DistinctSum extends DistinctCount {
     super(argument, retractable);
     decoded = Batch.vectorsOf(List.of(argument));
     sum = Accumulators.sum(argument, retractable);
-    parts.add(sum);
+    summaries.add(sum);
     plainSum =
         argument.kind() == SqlType.Kind.NUMERIC && !KeyCodec.isLossless(argument)
             ? Accumulators.sum(argument, retractable)
             : null;
     if (plainSum != null) {
-      parts.add(plainSum);
+      summaries.add(plainSum);
     }
-  }
-
-  @Override
-  public void reserve(int groupCount) {
-    super.reserve(groupCount);
-    parts.forEach(part -> part.reserve(groupCount));
-  }
-
-  @Override
-  public void clear(int groupCount) {
-    super.clear(groupCount);
-    parts.forEach(part -> part.clear(groupCount));
   }
 
   @Override
@@ -62,30 +49,6 @@ final class DistinctSum extends DistinctCount {
     if (plainSum != null) {
       plainSum.add(rows, argument);
     }
-  }
-
-  @Override
-  public void merge(StateReader in) {
-    super.merge(in);
-    parts.forEach(part -> part.merge(in));
-  }
-
-  @Override
-  public void skip(StateReader in) {
-    super.skip(in);
-    parts.forEach(part -> part.skip(in));
-  }
-
-  @Override
-  public void measure(StateWriter out) {
-    super.measure(out);
-    parts.forEach(part -> part.measure(out));
-  }
-
-  @Override
-  public void write(StateWriter out) {
-    super.write(out);
-    parts.forEach(part -> part.write(out));
   }
 
   @Override

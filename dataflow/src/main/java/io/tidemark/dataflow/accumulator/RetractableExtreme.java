@@ -22,6 +22,7 @@ final class RetractableExtreme extends SetAccumulator {
   RetractableExtreme(SqlType type, boolean maximum) {
     super(true);
     winners = new BytesExtreme(type, maximum);
+    summaries.add(winners);
   }
 
   @Override
@@ -32,42 +33,6 @@ final class RetractableExtreme extends SetAccumulator {
   @Override
   public boolean spillsInOrder() {
     return true;
-  }
-
-  @Override
-  public void reserve(int groupCount) {
-    super.reserve(groupCount);
-    winners.reserve(groupCount);
-  }
-
-  @Override
-  public void clear(int groupCount) {
-    super.clear(groupCount);
-    winners.clear(groupCount);
-  }
-
-  @Override
-  public void merge(StateReader in) {
-    super.merge(in);
-    winners.merge(in);
-  }
-
-  @Override
-  public void skip(StateReader in) {
-    super.skip(in);
-    winners.skip(in);
-  }
-
-  @Override
-  public void measure(StateWriter out) {
-    super.measure(out);
-    winners.measure(out);
-  }
-
-  @Override
-  public void write(StateWriter out) {
-    super.write(out);
-    winners.write(out);
   }
 
   @Override

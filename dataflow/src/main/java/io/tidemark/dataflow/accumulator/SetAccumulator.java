@@ -9,7 +9,9 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Vector;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * An aggregate that must remember its values. A small set lies in its group's row. A large one lies
@@ -29,6 +31,9 @@ abstract class SetAccumulator extends Accumulator {
   /** How many distinct values of each group are in the side table. */
   long[] spilled = {};
 
+  /** What a subclass keeps beside the set. Their states follow the set's. */
+  final List<Accumulator> summaries = new ArrayList<>();
+
   private final boolean retractable;
   private final BytesVector sideKeys = new BytesVector();
   private final BytesVector sideValues = new BytesVector();
@@ -47,15 +52,17 @@ abstract class SetAccumulator extends Accumulator {
   abstract void spilledChanged(int group, int entry, int change);
 
   @Override
-  public void reserve(int groupCount) {
+  public final void reserve(int groupCount) {
     values.reserve(groupCount);
     spilled = Scratch.atLeast(spilled, groupCount);
+    summaries.forEach(summary -> summary.reserve(groupCount));
   }
 
   @Override
-  public void clear(int groupCount) {
+  public final void clear(int groupCount) {
     values.clear(groupCount);
     Arrays.fill(spilled, 0, groupCount, 0);
+    summaries.forEach(summary -> summary.clear(groupCount));
   }
 
   @Override
@@ -70,7 +77,7 @@ abstract class SetAccumulator extends Accumulator {
   }
 
   @Override
-  public void merge(StateReader in) {
+  public final void merge(StateReader in) {
     for (int i = 0; i < in.count; i++) {
       int group = in.groups[i];
       long header = in.unsigned(i);
@@ -84,10 +91,11 @@ abstract class SetAccumulator extends Accumulator {
       }
     }
     values.addStaged();
+    summaries.forEach(summary -> summary.merge(in));
   }
 
   @Override
-  public void skip(StateReader in) {
+  public final void skip(StateReader in) {
     for (int i = 0; i < in.count; i++) {
       long header = in.unsigned(i);
       if ((header & 1) != 0) {
@@ -100,18 +108,20 @@ abstract class SetAccumulator extends Accumulator {
         }
       }
     }
+    summaries.forEach(summary -> summary.skip(in));
   }
 
   @Override
-  public void measure(StateWriter out) {
+  public final void measure(StateWriter out) {
     out.needNumbers(1);
     for (int group = 0; group < out.groupCount; group++) {
       out.needBytes(group, values.bytes(group, 2 * Varint.MAX_BYTES));
     }
+    summaries.forEach(summary -> summary.measure(out));
   }
 
   @Override
-  public void write(StateWriter out) {
+  public final void write(StateWriter out) {
     for (int group = 0; group < out.groupCount; group++) {
       out.unsigned(group, 2L * values.size(group) + Long.signum(spilled[group]));
       if (spilled[group] > 0) {
@@ -125,6 +135,7 @@ abstract class SetAccumulator extends Accumulator {
         }
       }
     }
+    summaries.forEach(summary -> summary.write(out));
   }
 
   @Override
