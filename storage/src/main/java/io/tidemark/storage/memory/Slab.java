@@ -25,7 +25,9 @@ final class Slab {
   private static final MethodHandle MADVISE =
       link("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
+  /** Its offset among all the slabs of one {@link Memory}. */
   final long place;
+
   final long address;
   final long bytes;
   private final Cleaner.Cleanable release;

@@ -20,6 +20,9 @@ import java.util.function.Supplier;
  * that the log is allowed, which keep all files within twice the live data. It belongs to its loop.
  */
 final class Compactor {
+  /** Each step up saves much rewriting: the log gets all the room that the segments leave. */
+  private static final int FILE_BYTES_PER_LIVE_BYTE = 2;
+
   private static final int CHECKPOINTS_PER_SAVE = 16;
   private static final int FILES_PER_ALLOWANCE = 16;
   private static final long MAX_LOG_FILE_BYTES = 256 << 20;
@@ -119,7 +122,8 @@ final class Compactor {
       ShardState.Size size = copy.state.size();
       live += size.liveBytes();
       long data = size.liveBytes() + size.pinnedBytes();
-      room += size.liveBytes() + data - Math.max(data, copy.segment.fileBytes());
+      long limit = FILE_BYTES_PER_LIVE_BYTE * size.liveBytes() + size.pinnedBytes();
+      room += limit - Math.max(data, copy.segment.fileBytes());
     }
     // An eighth is left for the files that are waiting to be deleted.
     return Math.max(minAllowance, Math.max(live / 2, room - room / 8));

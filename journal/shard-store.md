@@ -1,0 +1,74 @@
+# The shard store
+
+Every changed row passes through three copies, and a copy must give reads at an epoch, undo, pins and key ranges.
+All figures are from a shared 32-core AMD EPYC virtual machine.
+
+## Indexed replicas or segment-only replicas
+
+Both prototypes are `storage/prototype/ReplicaForms.java` in commit de55138, removed in 7fd1696. They run a quarter of a
+Marrowgate-like load on one thread: 64 shards, 9.3 million live rows of 32 bytes, 1.53 changed rows an event. Bytes are counted
+and not written, so the kernel's share is missing. Two runs, on a nearly idle machine:
+
+| For each changed row | A: index, undo log, whole checkpoints | B: sorted segments, merged four at a time |
+| --- | --- | --- |
+| Leader, with its compaction | 102, 83 ns | 112, 93 ns (index, sort, merges) |
+| Replica, with its compaction | 100, 81 ns | 33, 26 ns |
+| Bytes written by each copy | 61.5 | 89.9 |
+| Point read on a replica | 64, 47 ns | 493, 301 ns (7 runs, all in memory, no filters) |
+| Takeover of 64 shards | nothing to load | 508, 349 ms |
+
+I expected merging to cost more CPU than indexing. It costs a third, and over three copies B uses about 40% less. The prototype
+flatters B: rows have a fixed width, and its merges keep no versions for the floor or for pins.
+
+A is the choice all the same:
+
+- Three copies share a 450 MB/s disk, and B writes half as much again. A replica with an index also has the old value at hand, so
+  a delta can hold only the changed bytes. That made the real deltas 15 bytes for rows of 26.
+- B's takeover grows with the state. Recovery must not.
+- Gateways read replicas in place, and the audit scans them.
+
+If CPU turns out scarcer than the disk, a third copy in form B is the next thing to try.
+
+## Versions
+
+Rows change in place, and the old row goes to a sequential undo log. A row's version is the position of that entry, and an epoch
+is the log's length at its seal. So the open epoch needs no number, and moving the floor frees whole blocks without visiting a
+row. Only when a pin exists, or keys were deleted, are the expiring entries read. Versions that pins see move to a second map,
+which is freed whole with the last pin. I did not build version chains with free lists: they cost one more cache miss for each
+change, to free the old version.
+
+## What the real store costs
+
+The aim was 50 ns a row, and it is missed. `StoreBenchmark` has 42 million rows. The first version (97d180f, at load 8) took
+174 ns on the leader, 118 ns on a replica and 100 ns on each copy for log and compaction. The table below has three later
+variants, run at the same time for 30 epochs at load 41, so it compares only with itself:
+
+| ns for each row | Leader get | Leader put | Replica | Log and compaction | Scan |
+| --- | --- | --- | --- | --- | --- |
+| Patches in place, fixed-size copies, plain segments | 62 | 82 | 113 | 67 | 40 |
+| Also prefetching the undo log and the delta, and scans without a branch per slot (kept) | 60 | 81 | 109 | 68 | 33 |
+| The same with the JDK's internal `Unsafe` for `MemorySegment` | 46 | 73 | 98 | 55 | 30 |
+
+- I guessed that stores to the cold undo log were the main stall. Prefetching it gained next to nothing. The profile is flat: about
+  28 ns waits for the index and the row, and the rest is spread over hashing, copying and patching.
+- `Unsafe` gains 10 to 20%, but needs an internal export. It would change four lines of `Native`.
+- Segments first held each value as a patch from the row before. They came to 28.7 bytes for rows of 25.8, because
+  variable-length fields do not line up. Plain values take 27.8, and less CPU.
+- Not tried: letting `put` reuse the probes of the `get` before it.
+
+## Disk: twice the live data means writing everything twice
+
+With files held to twice the live data, the log gets a little less room than the segments take, so each byte logged brings 1.4
+bytes of segment: 37 bytes a row were measured, 15 of them delta. At 3.6 million rows a second, three copies would write
+400 MB/s. By arithmetic, a limit of three times would bring that to about 270 MB/s and halve the CPU for compaction. The limit is
+one constant in `Compactor`.
+
+The test of that limit first measured 2.7 times. Checkpoints of copies whose horizon had not moved used up their turns and freed
+nothing, and segments that were still empty made the log's allowance too large. Another test showed that a few surviving rows
+could hold a large slab, depending on what addresses `malloc` returned. The allocator now prefers the oldest slab.
+
+## Left for state larger than memory
+
+Segment blocks are sorted in scan order, checksummed one by one and readable alone, so a sparse index is the first key of each.
+Eviction still needs that index, filters, segments that hold only changed rows, and a way for a replica to get the old value that
+a patch applies to.
