@@ -1,0 +1,64 @@
+# Reading Kafka
+
+## Problem
+
+A reader must never skip or repeat an event, never block its thread, and cost little.
+`KafkaConsumer` fits badly. Its API names a topic only by name, so nothing ties a record to the log
+that our offset belongs to. A monitor can notice a recreated topic, but only after events of the new
+one may have been committed. It also makes several objects for each record.
+
+## Options
+
+`bin/tidemark bench sources` reads 8 of 64 partitions of the three topics on one thread and decodes
+them with the same decoder, which takes about 130 ns of each figure. These are the thread's CPU
+nanoseconds per event, as the range of the three rounds after the first. The machine (AMD EPYC, 32
+cores) was shared with other builds, with a load average of about 8.
+
+| reader, at 6e9329d, on a backlog | ns |
+| --- | --- |
+| `KafkaConsumer` with `ByteBuffer` values, 4,000 records a poll, 8 MiB fetches | 289 to 302 |
+| our own fetches through kafka-clients' `NetworkClient`, walking records in place | 206 to 224 |
+
+The first is `ConsumerCost` in that commit. Its rounds, of a few million events, include opening a
+consumer for each topic.
+
+## Choice
+
+Our own fetches, for correctness first and for half the fetch cost second.
+
+- A fetch names the topic by id, so a broker cannot answer from a recreated topic.
+- It names the last leader epoch seen, so a log that was truncated and has grown again is caught.
+- Batches wait compressed, and are decompressed one at a time into an array that is used again.
+- Sockets are polled by the thread that decodes. There is no hand-over and no thread for each reader.
+- Host names are looked up on another thread.
+
+The library still does the protocol, version negotiation, reconnection, checksums and codecs. The
+price is that those classes are not its public API, so an upgrade may need changes here, and that we
+filter aborted transactions ourselves. `KafkaRulesTest` holds each rule against a real broker.
+
+## Live reading costs twice as much
+
+At 2.5 million events a second the same thread, sleeping 2 ms when idle, took 416 to 432 ns an event.
+A profile put 30% of that in the network layer, against 9% on a backlog, and decoding was slower too.
+
+I guessed that fewer fetches would close the gap. A caught-up fetch now waits 40 ms and not 20, and
+the sockets are looked at every 5 ms and not on every poll. Side by side, at a load average of 33,
+that gave 486 to 541 ns against 509 to 561: at most a few percent, and within the noise. It stays
+because it bounds the system calls of a thread that polls far more often than this benchmark does.
+Cold caches after each sleep are the next suspect, which I have not tested.
+
+A fetch never waits while one of its partitions is behind or was just sought. Otherwise a hot
+partition whose share is below the fetch's minimum size would get one share every 40 ms.
+
+## What failed
+
+The benchmark's producer put events at the wrong offsets on its first run, although it is
+idempotent. Partitions that had just been created were still refusing requests, and it seems that one
+refused a first batch and took the second. The producer now waits for every partition, keeps one
+request in flight, and still checks the offsets that it is given.
+
+## Left open
+
+Leader epochs are not committed with offsets, so a log that is truncated and grows again while no
+reader is open goes unnoticed. The tests use one broker, so a change of leader between brokers has
+not been exercised.
