@@ -1,0 +1,27 @@
+# The launcher's builds and JVM options
+
+**Problem.** `bin/tidemark` builds what is stale, while nodes from an earlier call may still be loading classes from their
+jars, and while Maven may be testing in the same checkout.
+
+| option | drawback |
+| --- | --- |
+| Build in place | Rewrites jars under running nodes. A quick build also leaves classes that a later `verify` takes as checked. |
+| Build in place, then copy the jars | Protects the nodes, but still races with Maven's own run. |
+| Build each version of the sources in its own copy (chosen) | Always a full build. |
+
+Only the last was built. With about half of today's sources, its build took 5 s on a busy 32-core machine (31 s of CPU)
+and 7 MB. `cluster down` on three idle processes took 0.5 s in all, the checksum of the sources included. Three calls at
+once made one build. Tests set `TIDEMARK_BUILD` to the checkout, and so build nothing.
+
+## Collector
+
+One run each of 50,000 point queries a second over 8,000 connections, with a 1 GiB heap and no ingest, at a load of about 30
+on 32 cores:
+
+| collector | longest pause | node's CPU for each query |
+| --- | --- | --- |
+| G1 with a goal of 10 ms (chosen) | 12 ms, in the one young collection logged during the run | 44 µs |
+| ZGC | 0.05 ms | 47 µs |
+
+G1's pauses are too rare here to reach the 99th percentile, and CPU is the scarcer thing. The gap in CPU is within this
+machine's noise, so the choice should be measured again under ingest: `TIDEMARK_JAVA_OPTS='-XX:-UseG1GC -XX:+UseZGC'`.
