@@ -8,6 +8,8 @@ public interface SourceReader extends AutoCloseable {
   /** Stands for no limit on offsets or times. */
   long UNLIMITED = Long.MAX_VALUE;
 
+  int NO_MARK = -1;
+
   /**
    * Starts to read a partition at an offset, or goes back to one.
    *
@@ -16,6 +18,20 @@ public interface SourceReader extends AutoCloseable {
   void seek(String identity, int partition, long offset);
 
   void unassign(int partition);
+
+  /**
+   * Returns what tells, later and to any reader, whether the log before the partition's position is
+   * still the one that was read. It is {@link #NO_MARK} if the log has no such thing.
+   */
+  default int mark(int partition) {
+    return NO_MARK;
+  }
+
+  /**
+   * Right after a seek, gives the mark that belongs to the offset. If it does not fit, reading
+   * fails.
+   */
+  default void expect(int partition, int mark) {}
 
   /** Keeps the partition's position from passing an offset, until it is limited anew. */
   void limit(int partition, long endOffset);

@@ -301,6 +301,13 @@ class KafkaRulesTest {
     regrown.write(0, 7, 8, 9);
     assertThat(regrown.readUntilFailure()).contains("truncated");
     assertThat(regrown.numbers()).containsExactly(1, 2);
+
+    // A reader that opens only now, as after a restart of the cluster, has just the mark to go by.
+    TestTopic reopened = open(broker.address(), regrown.name);
+    reopened.seek(0, regrown.reader.position(0));
+    reopened.reader.expect(0, regrown.reader.mark(0));
+    assertThat(reopened.readUntilFailure()).contains("truncated");
+    assertThat(reopened.numbers()).isEmpty();
   }
 
   private TestTopic create(String name, int partitions, Map<String, String> settings) {

@@ -18,6 +18,7 @@ public record EpochPlan(
    * One source. Each member reads its share of the partitions.
    *
    * @param starts for each partition, the offset to go on from unless the reader is further
+   * @param marks those of the starts; partitions past its end have none
    * @param reading false while the source is paused, has failed, or has no view
    * @param horizonMillis events with later record times wait for a later epoch
    * @param replays the new views that read this source
@@ -26,6 +27,7 @@ public record EpochPlan(
       RelationId source,
       String identity,
       long[] starts,
+      int[] marks,
       boolean reading,
       long horizonMillis,
       List<Replay> replays) {}

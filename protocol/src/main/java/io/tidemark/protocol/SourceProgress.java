@@ -6,7 +6,8 @@ package io.tidemark.protocol;
  * @param identity the log that the offsets belong to
  * @param origins where each partition began when it was first seen
  * @param offsets each partition's next offset
+ * @param marks for each offset, as {@code SourceReader.mark} defines it
  * @param completeMillis the tables hold all of the source's events with earlier record times
  */
 public record SourceProgress(
-    String identity, long[] origins, long[] offsets, long completeMillis) {}
+    String identity, long[] origins, long[] offsets, int[] marks, long completeMillis) {}

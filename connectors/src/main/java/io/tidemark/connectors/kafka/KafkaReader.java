@@ -32,7 +32,7 @@ final class KafkaReader implements SourceReader {
     PartitionBuffer buffer = new PartitionBuffer(identity, partition, offset);
     PartitionBuffer earlier = byIndex.put(partition, buffer);
     if (earlier != null) {
-      buffer.inherit(earlier);
+      buffer.limit = earlier.limit;
       fetcher.forget(earlier);
     }
     partitions = List.copyOf(byIndex.values());
@@ -86,6 +86,16 @@ final class KafkaReader implements SourceReader {
   @Override
   public long position(int partition) {
     return buffer(partition).position();
+  }
+
+  @Override
+  public int mark(int partition) {
+    return buffer(partition).leaderEpochAtPosition();
+  }
+
+  @Override
+  public void expect(int partition, int mark) {
+    buffer(partition).expectLeaderEpoch(mark);
   }
 
   @Override

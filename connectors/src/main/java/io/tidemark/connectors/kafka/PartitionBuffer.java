@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class PartitionBuffer {
   private static final long NO_ANSWER = -1;
 
-  /** The log from an offset up to the fetch offset was written under one leader epoch. */
-  private record Reign(int leaderEpoch, long fromOffset) {}
-
   final String identity;
   final int index;
   long limit = SourceReader.UNLIMITED;
@@ -35,7 +32,8 @@ final class PartitionBuffer {
   private long fetchOffset;
   private long stableEnd = NO_ANSWER;
   private long lastMillis = Backlog.UNKNOWN;
-  private @Nullable Reign reign;
+  private int fetchedEpoch = SourceReader.NO_MARK;
+  private int deliveredEpoch = SourceReader.NO_MARK;
 
   PartitionBuffer(String identity, int index, long offset) {
     this.identity = identity;
@@ -44,19 +42,18 @@ final class PartitionBuffer {
     fetchOffset = offset;
   }
 
-  /** Keeps the limit, and what tells whether the log before the new offset is still the same. */
-  void inherit(PartitionBuffer earlier) {
-    limit = earlier.limit;
-    if (earlier.reign != null
-        && earlier.identity.equals(identity)
-        && position > earlier.reign.fromOffset()
-        && position <= earlier.fetchOffset) {
-      reign = earlier.reign;
-    }
-  }
-
   long position() {
     return position;
+  }
+
+  /** Returns a leader epoch that lasted at least until the position. */
+  int leaderEpochAtPosition() {
+    return deliveredEpoch;
+  }
+
+  void expectLeaderEpoch(int leaderEpoch) {
+    fetchedEpoch = leaderEpoch;
+    deliveredEpoch = leaderEpoch;
   }
 
   long fetchOffset() {
@@ -74,7 +71,7 @@ final class PartitionBuffer {
 
   /** Returns the leader epoch under which the record before the fetch offset was written. */
   Optional<Integer> lastFetchedEpoch() {
-    return Optional.ofNullable(reign).map(Reign::leaderEpoch);
+    return fetchedEpoch < 0 ? Optional.empty() : Optional.of(fetchedEpoch);
   }
 
   void append(FetchedBatches fetched, long lastStableOffset) {
@@ -85,10 +82,7 @@ final class PartitionBuffer {
     RecordBatch last = fetched.last();
     if (last != null) {
       fetchOffset = Math.max(fetchOffset, last.nextOffset());
-      int epoch = last.partitionLeaderEpoch();
-      if (reign == null || reign.leaderEpoch() != epoch) {
-        reign = epoch < 0 ? null : new Reign(epoch, last.baseOffset());
-      }
+      fetchedEpoch = last.partitionLeaderEpoch();
     }
     stableEnd = Math.max(stableEnd, lastStableOffset);
   }
@@ -113,7 +107,11 @@ final class PartitionBuffer {
       lastMillis = record.timeMillis;
       advance(record, cursors);
     }
-    position = Math.max(position, Math.min(limit, record == null ? fetchOffset : record.offset));
+    long skipped = Math.min(limit, record == null ? fetchOffset : record.offset);
+    if (skipped > position) {
+      position = skipped;
+      deliveredEpoch = record == null ? fetchedEpoch : deliveredEpoch;
+    }
     return count;
   }
 
@@ -136,6 +134,7 @@ final class PartitionBuffer {
     while (cursor == null && !batches.isEmpty()) {
       DefaultRecordBatch batch = batches.remove();
       bufferedBytes -= batch.sizeInBytes();
+      deliveredEpoch = batch.partitionLeaderEpoch();
       cursor = cursors.open(batch);
       advance(cursor, cursors);
     }

@@ -104,12 +104,15 @@ final class EpochPlanner {
     List<EpochPlan.Replay> replays = builds.replays(catalog, source, progress);
     boolean live = Builds.hasPublishedReader(catalog, source);
     long[] starts = progress.offsets();
+    int[] marks = progress.marks();
     if (!live && replays.size() == 1) {
       // Nothing depends on the events before the only view's start, which may be gone.
       starts = Offsets.later(starts, replays.getFirst().starts());
+      marks = Arrays.equals(starts, progress.offsets()) ? marks : new int[0];
     }
     boolean reading = isReadable(catalog, source) && (live || !replays.isEmpty());
-    return new EpochPlan.Feed(source, progress.identity(), starts, reading, horizonMillis, replays);
+    return new EpochPlan.Feed(
+        source, progress.identity(), starts, marks, reading, horizonMillis, replays);
   }
 
   private boolean isReadable(Catalog catalog, RelationId source) {
@@ -124,7 +127,8 @@ final class EpochPlanner {
       if (found != null) {
         sources.put(
             source,
-            new SourceProgress(found.identity(), found.starts(), found.starts(), Backlog.UNKNOWN));
+            new SourceProgress(
+                found.identity(), found.starts(), found.starts(), new int[0], Backlog.UNKNOWN));
       }
       return;
     }
@@ -142,6 +146,7 @@ final class EpochPlanner {
             known.identity(),
             origins,
             Offsets.extend(latest.offsets(), origins),
+            latest.marks(),
             latest.completeMillis()));
   }
 

@@ -53,7 +53,11 @@ final class EpochSummary {
       sources.put(
           feed.source(),
           new SourceProgress(
-              feed.identity(), origins, offsets, completeMillis(feed, offsets, watch)));
+              feed.identity(),
+              origins,
+              offsets,
+              marks(feed),
+              completeMillis(feed, offsets, watch)));
       for (EpochPlan.Replay replay : feed.replays()) {
         requireNonNull(builds.get(replay.view()))
             .offsets()
@@ -95,6 +99,13 @@ final class EpochSummary {
                   planned.plan().stamp(), reported.keySet(), feed.starts().length, feed.source()));
     }
     return reported.values().stream().mapToLong(Long::longValue).toArray();
+  }
+
+  private int[] marks(EpochPlan.Feed feed) {
+    int[] marks = new int[feed.starts().length];
+    readings(feed, null)
+        .forEach(reading -> reading.marks().forEach((partition, mark) -> marks[partition] = mark));
+    return marks;
   }
 
   private long completeMillis(EpochPlan.Feed feed, long[] offsets, SourceWatch watch) {

@@ -1,5 +1,7 @@
 package io.tidemark.worker.sources;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.Relation;
@@ -13,6 +15,7 @@ final class Cursor implements AutoCloseable {
   private final Connectors connectors;
   private final Relation.Source source;
   private final SortedMap<Integer, Long> positions = new TreeMap<>();
+  private final SortedMap<Integer, Integer> marks = new TreeMap<>();
   private String identity = "";
   private BitSet columns = new BitSet();
   private @Nullable SourceReader reader;
@@ -27,7 +30,12 @@ final class Cursor implements AutoCloseable {
    * because what it read since the starts was rolled back.
    */
   void assign(
-      String logIdentity, BitSet columnsRead, int[] partitions, long[] starts, boolean rewinds) {
+      String logIdentity,
+      BitSet columnsRead,
+      int[] partitions,
+      long[] starts,
+      int[] startMarks,
+      boolean rewinds) {
     SortedMap<Integer, Long> before = positions();
     if (!logIdentity.equals(identity)
         || !columnsRead.equals(columns)
@@ -41,10 +49,16 @@ final class Cursor implements AutoCloseable {
       long reached = before.getOrDefault(partition, -1L);
       long position = rewinds ? starts[partition] : Math.max(reached, starts[partition]);
       positions.put(partition, position);
-      if (reader != null && position != reached) {
-        reader.seek(identity, partition, position);
+      if (position != reached) {
+        marks.put(
+            partition,
+            partition < startMarks.length ? startMarks[partition] : SourceReader.NO_MARK);
+        if (reader != null) {
+          seek(reader, partition, position);
+        }
       }
     }
+    marks.keySet().retainAll(positions.keySet());
     if (reader != null) {
       before.keySet().stream()
           .filter(partition -> !positions.containsKey(partition))
@@ -57,8 +71,14 @@ final class Cursor implements AutoCloseable {
     SourceReader open = reader;
     if (open != null) {
       positions.replaceAll((partition, _) -> open.position(partition));
+      marks.replaceAll((partition, _) -> open.mark(partition));
     }
     return new TreeMap<>(positions);
+  }
+
+  /** Returns a copy of the marks that belong to the {@link #positions} last returned. */
+  SortedMap<Integer, Integer> marks() {
+    return new TreeMap<>(marks);
   }
 
   int poll(int maxEvents, long horizonMillis, SourceReader.Sink sink) {
@@ -90,10 +110,15 @@ final class Cursor implements AutoCloseable {
     }
   }
 
+  private void seek(SourceReader open, int partition, long position) {
+    open.seek(identity, partition, position);
+    open.expect(partition, requireNonNull(marks.get(partition)));
+  }
+
   private SourceReader reader() {
     if (reader == null) {
       SourceReader opened = connectors.reader(source, columns);
-      positions.forEach((partition, position) -> opened.seek(identity, partition, position));
+      positions.forEach((partition, position) -> seek(opened, partition, position));
       reader = opened;
     }
     return reader;

@@ -62,7 +62,7 @@ final class SourceIntake implements AutoCloseable {
     reading = feed.reading();
     horizonMillis = feed.horizonMillis();
     openedNanos = clock.nanos();
-    live.assign(feed.identity(), columns, partitions, feed.starts(), rewinds);
+    live.assign(feed.identity(), columns, partitions, feed.starts(), feed.marks(), rewinds);
     if (!reading) {
       live.close();
     }
@@ -78,7 +78,7 @@ final class SourceIntake implements AutoCloseable {
       if (!joined.contains(replay.view())) {
         replays
             .computeIfAbsent(replay.view(), _ -> new Cursor(connectors, source))
-            .assign(feed.identity(), columns, partitions, replay.starts(), false);
+            .assign(feed.identity(), columns, partitions, replay.starts(), new int[0], false);
       }
     }
     liveViews.clear();
@@ -140,7 +140,12 @@ final class SourceIntake implements AutoCloseable {
 
   private EpochResult.Reading reading(@Nullable RelationId view, Cursor cursor) {
     return new EpochResult.Reading(
-        source.id(), view, cursor.positions(), cursor.oldestUnreadMillis(), cursor.failure());
+        source.id(),
+        view,
+        cursor.positions(),
+        cursor.marks(),
+        cursor.oldestUnreadMillis(),
+        cursor.failure());
   }
 
   private boolean isAnyReplayClose() {
