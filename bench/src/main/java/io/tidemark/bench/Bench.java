@@ -1,5 +1,6 @@
 package io.tidemark.bench;
 
+import io.tidemark.bench.failover.FailoverCommand;
 import io.tidemark.bench.marrowgate.MarrowgateCommand;
 import io.tidemark.bench.reading.SourcesCommand;
 import picocli.CommandLine;
@@ -11,7 +12,7 @@ import picocli.CommandLine.Command;
     description = "Runs a benchmark that checks its answers.",
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {MarrowgateCommand.class, SourcesCommand.class})
+    subcommands = {MarrowgateCommand.class, FailoverCommand.class, SourcesCommand.class})
 public final class Bench {
   private Bench() {}
 

@@ -90,7 +90,7 @@ final class ConnectionPool {
   }
 
   private void open(WireClient.Reply opened) {
-    WireClient client = new WireClient();
+    WireClient client = new WireClient(gateways.get(nextGateway++ % gateways.size()));
     WireClient.Reply prepared =
         error -> {
           if (error == null) {
@@ -102,7 +102,6 @@ final class ConnectionPool {
         };
     client.open(
         loop,
-        gateways.get(nextGateway++ % gateways.size()),
         error -> {
           if (error == null) {
             client.send(this::prepare, null, prepared);

@@ -29,13 +29,25 @@ public final class QueryLoad implements AutoCloseable {
 
   private final Marketplace marketplace;
   private final long rate;
+  private final Listener listener;
   private final EventLoopGroup loops;
   private final List<Sender> senders = new ArrayList<>();
   private final QueryResults results = new QueryResults();
 
+  /** Hears of each query that a gateway answered or dropped, on the thread that sent it. */
+  public interface Listener {
+    void ended(Gateway gateway, long latencyNanos, @Nullable String error);
+  }
+
   /** Opens the connections, spread evenly over the gateways. */
   public QueryLoad(
-      Marketplace marketplace, List<Gateway> gateways, long rate, int connections, long seed) {
+      Marketplace marketplace,
+      List<Gateway> gateways,
+      long rate,
+      int connections,
+      long seed,
+      Listener listener) {
+    this.listener = listener;
     this.marketplace = marketplace;
     this.rate = rate;
     int threads = Math.clamp(Math.ceilDiv(rate, QUERIES_PER_THREAD_SECOND), 1, connections);
@@ -156,6 +168,7 @@ public final class QueryLoad implements AutoCloseable {
             if (rows != null && error == null) {
               results.addSample(new Answer(query, sentNanos, System.nanoTime(), rows));
             }
+            listener.ended(client.gateway(), System.nanoTime() - dueNanos(number), error);
             end(number, error);
             pool.giveBack(client);
           });

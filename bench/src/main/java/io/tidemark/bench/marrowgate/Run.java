@@ -34,10 +34,12 @@ final class Run {
 
   private final LoadOptions options;
   private final Testbed testbed;
+  private final Scenario scenario;
   private final List<Gateway> gateways;
   private final List<HeldEpoch> held = new ArrayList<>();
 
-  Run(LoadOptions options, Testbed testbed) {
+  Run(LoadOptions options, Testbed testbed, Scenario scenario) {
+    this.scenario = scenario;
     this.options = options;
     this.testbed = testbed;
     gateways = testbed.gateways();
@@ -96,7 +98,8 @@ final class Run {
                 gateways,
                 options.queriesPerSecond(),
                 options.connections,
-                options.seed)) {
+                options.seed,
+                scenario::queryEnded)) {
       results = queries.results();
       queries.start(Duration.ofSeconds(options.warmupSeconds), Duration.ofSeconds(options.seconds));
       ticks = tickAway(schedule, events, watcher, results);
@@ -125,7 +128,7 @@ final class Run {
     long startMillis = System.currentTimeMillis();
     for (int second = 0; second <= options.warmupSeconds + options.seconds; second++) {
       Thread.sleep(Math.max(0, startMillis + second * 1000L - System.currentTimeMillis()));
-      if (!testbed.deadNodes().isEmpty()) {
+      if (!scenario.expectsFaults() && !testbed.deadNodes().isEmpty()) {
         throw new IllegalStateException("these node processes died: " + testbed.deadNodes());
       }
       Offsets shown =
@@ -139,6 +142,7 @@ final class Run {
         Tick earlier = ticks.get(second - PROGRESS_SECONDS);
         System.out.println(Report.progress(second, earlier, ticks.getLast(), results.takeRecent()));
       }
+      scenario.secondPassed(second - options.warmupSeconds, schedule, watcher.sightings());
       for (int due = Collections.frequency(options.holdSeconds(), second); due > 0; due--) {
         hold();
       }

@@ -14,6 +14,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A broker and a cluster: started and cleared away here, unless the options name others. */
@@ -84,6 +85,10 @@ final class Testbed implements AutoCloseable {
         .filter(member -> member.sqlPort() > 0)
         .map(member -> new Gateway("127.0.0.1", member.sqlPort()))
         .toList();
+  }
+
+  Optional<LocalCluster> cluster() {
+    return Optional.ofNullable(cluster);
   }
 
   Usage engineUsage() {

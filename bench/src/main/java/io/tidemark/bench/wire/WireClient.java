@@ -41,10 +41,15 @@ public final class WireClient extends ByteToMessageDecoder {
     void done(@Nullable String error);
   }
 
+  private final Gateway gateway;
   private @Nullable Channel channel;
   private @Nullable Reply reply;
   private @Nullable List<String> rows;
   private @Nullable String error;
+
+  public WireClient(Gateway gateway) {
+    this.gateway = gateway;
+  }
 
   /** Returns loops for clients. With epoll, their timers are exact to microseconds. */
   public static EventLoopGroup newLoops(int threads) {
@@ -53,7 +58,7 @@ public final class WireClient extends ByteToMessageDecoder {
   }
 
   /** Connects and logs in. */
-  public void open(EventLoop loop, Gateway gateway, Reply opened) {
+  public void open(EventLoop loop, Reply opened) {
     reply = opened;
     ChannelFuture connecting =
         new Bootstrap()
@@ -71,6 +76,10 @@ public final class WireClient extends ByteToMessageDecoder {
             lose(outcome.cause().toString());
           }
         });
+  }
+
+  public Gateway gateway() {
+    return gateway;
   }
 
   public boolean isOpen() {

@@ -85,7 +85,7 @@ class CheckerTest {
     List<Answer> answers;
     List<Sighting> sightings;
     try (EpochWatcher watcher = new EpochWatcher(List.of(gateway), PARTITIONS);
-        QueryLoad load = new QueryLoad(MARKETPLACE, List.of(gateway), 200, 3, 1)) {
+        QueryLoad load = new QueryLoad(MARKETPLACE, List.of(gateway), 200, 3, 1, (_, _, _) -> {})) {
       assertThat(watcher.awaitIncluding(OFFSETS, Duration.ofMinutes(1))).isTrue();
       load.start(Duration.ZERO, Duration.ofSeconds(2));
       load.finish();

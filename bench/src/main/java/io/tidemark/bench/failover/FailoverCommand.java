@@ -1,0 +1,76 @@
+package io.tidemark.bench.failover;
+
+import io.tidemark.bench.marrowgate.MainJob;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The command line of the failover benchmark. */
+@Command(
+    name = "failover",
+    description = "Runs the main job while nodes fail, checks its answers, and lists the outages.",
+    footer = "Exits with 1 if an answer was wrong or the run could not be completed.",
+    sortOptions = false)
+public final class FailoverCommand implements Callable<Integer> {
+  /** The job holds an epoch open this near its end, which the loss of a gateway would break. */
+  private static final int CALM_END_SECONDS = 20;
+
+  @Option(
+      names = "--fault",
+      description =
+          "KILL or PAUSE: does this to each local node in turn. Default: the faults are left to you.")
+  private @Nullable Fault fault;
+
+  @Option(
+      names = "--every",
+      paramLabel = "SECONDS",
+      description = "From one fault to the next. Default: 30.")
+  private int periodSeconds = 30;
+
+  @Option(
+      names = "--away",
+      paramLabel = "SECONDS",
+      description = "How long a node stays away. Default: 8.")
+  private int awaySeconds = 8;
+
+  @Option(
+      names = "--timeline",
+      paramLabel = "FILE",
+      description = "Writes each second's worst stall, lag and query, and its failures, as CSV.")
+  private @Nullable Path timeline;
+
+  @Mixin private MainJob job = new MainJob();
+
+  @Override
+  public Integer call() throws Exception {
+    Failover.Plan plan = fault == null ? null : plan(fault);
+    try (PrintWriter csv =
+        new PrintWriter(
+            timeline == null ? Writer.nullWriter() : Files.newBufferedWriter(timeline))) {
+      Failover failover = new Failover(plan, csv);
+      boolean right = job.run(failover);
+      List<Outage> outages = failover.outages();
+      System.out.println("Outages: " + outages.size());
+      outages.forEach(outage -> System.out.println(outage.describe()));
+      return right ? 0 : 1;
+    }
+  }
+
+  private Failover.Plan plan(Fault chosen) {
+    job.require(job.isLocal(), "--fault cannot reach the nodes of a cluster named by --gateways");
+    job.require(
+        0 <= awaySeconds && awaySeconds < periodSeconds,
+        "--away must be less than --every, and not negative");
+    int tries = (job.seconds() - CALM_END_SECONDS) / periodSeconds;
+    job.require(tries > 0, "--seconds must be at least --every and " + CALM_END_SECONDS + " more");
+    return new Failover.Plan(chosen, periodSeconds, Duration.ofSeconds(awaySeconds), tries);
+  }
+}

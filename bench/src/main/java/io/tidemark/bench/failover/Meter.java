@@ -1,0 +1,62 @@
+package io.tidemark.bench.failover;
+
+import io.tidemark.bench.watch.Sighting;
+import io.tidemark.bench.wire.Gateway;
+import io.tidemark.connectors.marketplace.Schedule;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Sums up what clients saw, a second at a time. Safe from any thread. */
+final class Meter {
+  private static final int SQLSTATE_LENGTH = 5;
+
+  private SortedMap<String, Long> failures = new TreeMap<>();
+  private long waitNanos;
+  private int sightingsRead;
+
+  /** The last epoch that brought events. One that commits none does not end a stall. */
+  private @Nullable Sighting progress;
+
+  synchronized void add(Gateway gateway, long latencyNanos, @Nullable String error) {
+    if (error == null) {
+      waitNanos = Math.max(waitNanos, latencyNanos);
+    } else {
+      String state = error.substring(0, Math.min(error.length(), SQLSTATE_LENGTH));
+      failures.merge(gateway.host() + ":" + gateway.port() + " " + state, 1L, Long::sum);
+    }
+  }
+
+  /** Returns the worst since the last call. */
+  synchronized Second take(long nowMillis, Schedule schedule, List<Sighting> sightings) {
+    long stallMillis = 0;
+    long lagMillis = 0;
+    for (Sighting sighting : sightings.subList(sightingsRead, sightings.size())) {
+      stallMillis = Math.max(stallMillis, stallAt(sighting.seenMillis()));
+      lagMillis = Math.max(lagMillis, lagAt(sighting.seenMillis(), schedule));
+      if (progress == null || sighting.offsets().events() > progress.offsets().events()) {
+        progress = sighting;
+      }
+    }
+    Second second =
+        new Second(
+            nowMillis,
+            Math.max(stallMillis, stallAt(nowMillis)),
+            Math.max(lagMillis, lagAt(nowMillis, schedule)),
+            Math.ceilDiv(waitNanos, 1_000_000),
+            failures);
+    sightingsRead = sightings.size();
+    waitNanos = 0;
+    failures = new TreeMap<>();
+    return second;
+  }
+
+  private long stallAt(long millis) {
+    return progress == null ? 0 : millis - progress.seenMillis();
+  }
+
+  private long lagAt(long millis, Schedule schedule) {
+    return progress == null ? 0 : millis - progress.offsets().completeUntilMillis(schedule);
+  }
+}

@@ -1,0 +1,43 @@
+package io.tidemark.bench.failover;
+
+import java.util.SortedMap;
+import java.util.stream.Collectors;
+
+/**
+ * The worst that clients saw in one second.
+ *
+ * @param endMillis the wall time at its end
+ * @param stallMillis the longest that the tables had gone without new events
+ * @param lagMillis the longest that an event had been due without being in the tables
+ * @param waitMillis the longest that a query took from being due to its answer
+ * @param failures how many queries failed, by gateway and SQLSTATE
+ */
+record Second(
+    long endMillis,
+    long stallMillis,
+    long lagMillis,
+    long waitMillis,
+    SortedMap<String, Long> failures) {
+  static final String CSV_HEADER = "unix_ms,stall_ms,lag_ms,wait_ms,failures";
+
+  private static final long FRESH_MILLIS = 2000;
+  private static final long USUAL_STALL_MILLIS = 1000;
+  private static final long USUAL_WAIT_MILLIS = 500;
+
+  boolean isStale() {
+    return lagMillis > FRESH_MILLIS;
+  }
+
+  boolean isTroubled() {
+    return isStale()
+        || stallMillis > USUAL_STALL_MILLIS
+        || waitMillis > USUAL_WAIT_MILLIS
+        || !failures.isEmpty();
+  }
+
+  String csv() {
+    String failed =
+        failures.entrySet().stream().map(Object::toString).collect(Collectors.joining(";"));
+    return endMillis + "," + stallMillis + "," + lagMillis + "," + waitMillis + "," + failed;
+  }
+}

@@ -1,0 +1,62 @@
+package io.tidemark.bench.marrowgate;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** The options of the main job, for any command that runs it. */
+public final class MainJob {
+  private static final int MAX_KEYS = 100_000_000;
+
+  @Mixin private LoadOptions load = new LoadOptions();
+  @Mixin private TestbedOptions where = new TestbedOptions();
+
+  @Spec(Spec.Target.MIXEE)
+  private @Nullable CommandSpec spec;
+
+  /** Runs the job, prints its figures, and returns whether it ended with every answer right. */
+  public boolean run(Scenario scenario) throws Exception {
+    require(load.rate > 0 && load.seconds > 0, "--rate and --seconds must be positive");
+    require(load.connections > 0 && where.nodes > 0, "--connections and --nodes must be positive");
+    require(load.keys > 0 && load.keys <= MAX_KEYS, "--keys must lie between 1 and " + MAX_KEYS);
+    require(
+        LongStream.of(
+                load.queriesPerSecond(),
+                load.warmupSeconds,
+                load.backlog,
+                load.retentionSeconds,
+                where.engineCores)
+            .allMatch(value -> value >= 0),
+        "no count or duration may be negative");
+    try (Testbed testbed = new Testbed(where)) {
+      System.out.printf("Seed %d; logs in %s%n", load.seed, testbed.dir());
+      testbed.start();
+      testbed.cluster().ifPresent(scenario::clusterStarted);
+      Outcome outcome = new Run(load, testbed, scenario).call();
+      new Report(load, where.engineCores, outcome).lines().forEach(System.out::println);
+      return outcome.verdict().wrong() == 0 && outcome.drained();
+    }
+  }
+
+  /** Returns whether the job starts a cluster itself. */
+  public boolean isLocal() {
+    return where.gateways.isEmpty();
+  }
+
+  /** Returns the seconds that follow the warm-up. */
+  public int seconds() {
+    return load.seconds;
+  }
+
+  /** Refuses the command line unless the condition holds. */
+  public void require(boolean condition, String message) {
+    if (!condition) {
+      throw new ParameterException(requireNonNull(spec).commandLine(), message);
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.tidemark.bench.marrowgate;
+
+import io.tidemark.bench.watch.Sighting;
+import io.tidemark.bench.wire.Gateway;
+import io.tidemark.connectors.marketplace.Schedule;
+import io.tidemark.testkit.LocalCluster;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What goes on beside the main job, and what it is told about the job. */
+public interface Scenario {
+  /** Nothing but the job. */
+  Scenario CALM = new Scenario() {};
+
+  /** Returns whether the run goes on when a node's process ends. */
+  default boolean expectsFaults() {
+    return false;
+  }
+
+  /** Is called only if the job started the cluster itself. */
+  default void clusterStarted(LocalCluster cluster) {}
+
+  /** Is called from several threads. The latency counts from when the query was due. */
+  default void queryEnded(Gateway gateway, long latencyNanos, @Nullable String error) {}
+
+  /**
+   * Is called once a second.
+   *
+   * @param second negative during the warm-up
+   * @param sightings all epochs so far
+   */
+  default void secondPassed(int second, Schedule schedule, List<Sighting> sightings) {}
+}
