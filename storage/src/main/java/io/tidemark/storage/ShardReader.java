@@ -25,4 +25,12 @@ public interface ShardReader {
       int limit,
       BytesVector keys,
       BytesVector values);
+
+  /**
+   * Returns a reader of the same epoch for threads that must not block. Where this one would read
+   * the disk, it throws {@link NotInMemory}, perhaps after appending to the vectors.
+   */
+  default ShardReader inMemory() {
+    return this;
+  }
 }

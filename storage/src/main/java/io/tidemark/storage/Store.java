@@ -1,6 +1,7 @@
 package io.tidemark.storage;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,11 @@ public interface Store extends AutoCloseable {
    */
   void retain(Retention retention);
 
+  /** Takes no lock, and a few microseconds. */
   Usage usage();
+
+  /** Says what holds each byte. It visits every table, and may wait a moment for writers. */
+  List<Holding> holdings();
 
   /** Frees the memory and the files. What was not synced may be lost. */
   @Override

@@ -2,6 +2,7 @@ package io.tidemark.storage.node;
 
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
+import io.tidemark.storage.Holding;
 import io.tidemark.storage.Retention;
 import io.tidemark.storage.Shard;
 import io.tidemark.storage.StorageFailure;
@@ -10,6 +11,7 @@ import io.tidemark.storage.Usage;
 import io.tidemark.storage.file.Base;
 import io.tidemark.storage.format.UnknownFormat;
 import io.tidemark.storage.memory.Memory;
+import io.tidemark.storage.shard.Holdings;
 import io.tidemark.storage.shard.ShardState;
 import io.tidemark.types.Stamp;
 import java.io.UncheckedIOException;
@@ -128,7 +130,27 @@ public final class NodeStore implements Store {
       segments += copy.segment.fileBytes();
     }
     long written = files.log.end() - firstLogPosition + compactor.segmentBytesWritten();
-    return new Usage(memory.reservedBytes(), live, pinned, segments, files.log.bytes(), written);
+    double pressure = Math.max(0, 10.0 * memory.usedBytes() / memoryBudgetBytes - 9);
+    long free = files.folder.freeBytes();
+    return new Usage(
+        memory.reservedBytes(),
+        live,
+        pinned,
+        segments,
+        files.log.bytes(),
+        written,
+        pressure,
+        free / (1.0 + free + segments + files.log.bytes()));
+  }
+
+  @Override
+  public List<Holding> holdings() {
+    Holdings holdings = new Holdings();
+    Usage usage = usage();
+    holdings.add(null, Holding.Purpose.LIVE_ROWS, memory.usedBytes(), usage.segmentBytes());
+    holdings.add(null, Holding.Purpose.FREE, usage.memoryBytes() - holdings.memoryBytes(), 0);
+    holdings.add(null, Holding.Purpose.LOG, files.log.queuedBytes(), usage.logBytes());
+    return holdings.list();
   }
 
   @Override
