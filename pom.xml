@@ -37,6 +37,7 @@
     <module>testkit</module>
     <module>bench</module>
     <module>simulation</module>
+    <module>checker</module>
     <module>system-tests</module>
   </modules>
 
@@ -162,6 +163,11 @@
       <dependency>
         <groupId>io.tidemark</groupId>
         <artifactId>tidemark-bench</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidemark</groupId>
+        <artifactId>tidemark-checker</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,81 @@
+package io.tidemark.checker.checks;
+
+import io.tidemark.checker.history.Call;
+import io.tidemark.checker.history.Clock;
+import io.tidemark.checker.history.Entry;
+import io.tidemark.checker.history.Entry.Mode;
+import io.tidemark.checker.history.Entry.Read;
+import io.tidemark.checker.history.Entry.Release;
+import io.tidemark.checker.history.Entry.Request;
+import io.tidemark.checker.history.History;
+import io.tidemark.checker.schema.Change;
+import io.tidemark.checker.schema.Query;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Checks how and when requests fail. */
+final class Errors {
+  private static final long PIN_LIFE = 600 * Clock.SECOND;
+
+  private Errors() {}
+
+  /** A pin or an open transaction stays readable for ten minutes, or until it is released. */
+  static void pins(History history, Finding finding) {
+    Map<Long, Long> releases =
+        history
+            .all(Release.class)
+            .collect(
+                Collectors.toMap(Release::epoch, release -> release.call().start(), Math::min));
+    for (Read read : history.all(Read.class).toList()) {
+      boolean released =
+          read.mode() == Mode.PINNED
+              && releases.getOrDefault(read.heldEpoch(), Long.MAX_VALUE) <= read.call().end();
+      if (read.heldEpoch() != Entry.NO_EPOCH
+          && !released
+          && read.call().end() < read.since() + PIN_LIFE) {
+        finding.expect(!read.call().failedWith(Call.NOT_PINNED), "the epoch was given up", read);
+      }
+    }
+  }
+
+  /** Only documented codes occur, and those that speak of a failure only when there is one. */
+  static void allowed(History history, Finding finding) {
+    for (Request request : history.all(Request.class).toList()) {
+      finding.expect(isAllowed(request, history), "nothing explains this error", request);
+    }
+  }
+
+  private static boolean isAllowed(Request request, History history) {
+    Call call = request.call();
+    if (call.lostConnection()) {
+      return history.faultsDuring(call).anyMatch(fault -> fault.gateways().contains(call.gateway()))
+          || mayBeOldConnection(call, history)
+          || (!(request instanceof Read) && history.faultsDuring(call).findAny().isPresent());
+    }
+    return switch (call.code()) {
+      case "", "53000" -> true;
+      case "57P03" ->
+          history.faultsDuring(call).findAny().isPresent() || Progress.isWarmingUp(call, history);
+      case "40003" ->
+          !(request instanceof Read) && history.faultsDuring(call).findAny().isPresent();
+      case "40001" ->
+          request instanceof Entry.Write write
+              && (write.change() instanceof Change.Transfer
+                  || write.change() instanceof Change.Delete);
+      case Call.NOT_PINNED -> request instanceof Read || request instanceof Release;
+      case Call.NO_SUCH_TABLE ->
+          request instanceof Entry.DropView
+              || (request instanceof Read read && read.query() == Query.NEW_VIEW);
+      default -> false;
+    };
+  }
+
+  /** An idle client learns only at its next request that its gateway was killed long ago. */
+  private static boolean mayBeOldConnection(Call call, History history) {
+    return !call.failedWith(Call.NOT_CONNECTED)
+        && call.end() - call.start() < Clock.SECOND
+        && history.faults().stream()
+            .anyMatch(
+                fault -> fault.start() < call.end() && fault.gateways().contains(call.gateway()));
+  }
+}

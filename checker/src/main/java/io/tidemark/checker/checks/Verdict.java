@@ -1,0 +1,46 @@
+package io.tidemark.checker.checks;
+
+import io.tidemark.checker.history.History;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+
+/** A history's findings, one for each promise. */
+public record Verdict(List<Finding> findings) {
+  public static Verdict of(History history) {
+    return new Verdict(
+        List.of(
+            check("Exactly once", history, Contents::exactlyOnce),
+            check("One epoch", history, Epochs::oneEpoch),
+            check("Epochs rise", history, Epochs::rise),
+            check("Durable writes", history, Writes::durable),
+            check("No lost updates", history, Writes::noLostUpdates),
+            check("Atomic writes", history, Contents::atomicWrites),
+            check("Atomic new views", history, Contents::newViews),
+            check("Durable DDL", history, Definitions::durable),
+            check("Pins", history, Errors::pins),
+            check("Allowed errors", history, Errors::allowed),
+            check("Freshness", history, Progress::freshness),
+            check("Staleness limit", history, Progress::stalenessLimit),
+            check("Recovery", history, Progress::recovery)));
+  }
+
+  public List<String> broken() {
+    return findings.stream()
+        .filter(finding -> finding.violations() > 0)
+        .map(Finding::promise)
+        .toList();
+  }
+
+  @Override
+  public String toString() {
+    return findings.stream().map(Finding::toString).collect(Collectors.joining());
+  }
+
+  private static Finding check(
+      String promise, History history, BiConsumer<History, Finding> check) {
+    Finding finding = new Finding(promise);
+    check.accept(history, finding);
+    return finding;
+  }
+}

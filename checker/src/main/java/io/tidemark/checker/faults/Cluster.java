@@ -1,0 +1,154 @@
+package io.tidemark.checker.faults;
+
+import io.tidemark.checker.history.Clock;
+import io.tidemark.testkit.FreePorts;
+import io.tidemark.testkit.KafkaBroker;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A broker and nodes on this machine, with a network between the nodes that can fail. */
+public final class Cluster implements AutoCloseable {
+  static final int COORDINATORS = 3;
+
+  private static final String HOST = "127.0.0.1:";
+  private static final int PORTS_PER_NODE = 3;
+
+  private final Layout layout;
+  private final Path dir;
+  private final int basePort;
+  private final List<Node> nodes = new ArrayList<>();
+  private final Network network = new Network(() -> nodes.stream().map(Node::pid).toList());
+  private final Thread killAtExit = new Thread(() -> Node.kill(nodes));
+  private final KafkaBroker broker;
+
+  private Cluster(Path dir, Layout layout) {
+    this.layout = layout;
+    this.dir = dir;
+    int nodePorts = PORTS_PER_NODE * layout.nodes;
+    basePort = layout.basePort > 0 ? layout.basePort : FreePorts.range(nodePorts + 2);
+    int kafkaPort = basePort + nodePorts;
+    broker =
+        KafkaBroker.start(
+            new KafkaBroker.Options(
+                dir.resolve("kafka"), kafkaPort, kafkaPort + 1, 512, null, Map.of()));
+    Runtime.getRuntime().addShutdownHook(killAtExit);
+  }
+
+  /**
+   * Creates a cluster in an empty folder that can suffer these faults, and waits for its health.
+   */
+  public static Cluster start(Path dir, Layout layout, List<FaultKind> faults) throws IOException {
+    if (layout.nodes < COORDINATORS) {
+      throw new IllegalArgumentException("--nodes must be at least " + COORDINATORS);
+    }
+    Path faketime =
+        faults.contains(FaultKind.CLOCK)
+            ? WallClock.findLibrary()
+                .orElseThrow(() ->
+                    new IllegalArgumentException(
+                        "the clock fault needs libfaketime; install it, or leave clock out of --kinds"))
+            : null;
+    Cluster cluster = new Cluster(dir.toAbsolutePath(), layout);
+    try {
+      cluster.createNodes(faketime);
+      return cluster;
+    } catch (IOException | RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  public List<String> gateways() {
+    return IntStream.range(0, layout.nodes).mapToObj(node -> HOST + sqlPort(node)).toList();
+  }
+
+  public KafkaBroker broker() {
+    return broker;
+  }
+
+  List<Node> nodes() {
+    return nodes;
+  }
+
+  Network network() {
+    return network;
+  }
+
+  Health health() {
+    return new Health(gateways(), layout.shards);
+  }
+
+  @Override
+  public void close() {
+    Node.kill(nodes);
+    network.close();
+    broker.close();
+    Runtime.getRuntime().removeShutdownHook(killAtExit);
+  }
+
+  /** Frees the space of a closed cluster. Its logs stay. */
+  public void deleteData() throws IOException {
+    Disk.delete(broker.logDir());
+    for (Node node : nodes) {
+      Disk.delete(node.disk().data());
+      Disk.delete(node.disk().copy());
+    }
+  }
+
+  private void createNodes(@Nullable Path faketime) throws IOException {
+    String coordinators =
+        IntStream.range(0, COORDINATORS)
+            .mapToObj(node -> name(node) + "=" + HOST + advertisedPort(node))
+            .collect(Collectors.joining(","));
+    String clusterId = UUID.randomUUID().toString();
+    for (int node = 0; node < layout.nodes; node++) {
+      List<String> arguments =
+          List.of(
+              "--cluster-id=" + clusterId,
+              "--coordinators=" + coordinators,
+              "--sql=" + sqlPort(node),
+              "--listen=" + listeningPort(node),
+              "--advertise=" + HOST + advertisedPort(node),
+              "--memory=" + layout.memory,
+              "--shards=" + layout.shards,
+              "--workers=" + layout.nodes,
+              "--lanes=2");
+      nodes.add(new Node(name(node), dir, arguments, faketime));
+    }
+    for (int node = 0; node < layout.nodes; node++) {
+      network.forward(node, advertisedPort(node), listeningPort(node));
+      nodes
+          .get(node)
+          .start(node < COORDINATORS ? new String[] {"--create-cluster"} : new String[0]);
+    }
+    if (!Clock.await(Duration.ofMinutes(2), () -> health().complaint(false).isEmpty())) {
+      throw new IllegalStateException(
+          "the cluster in " + dir + " did not start: " + health().complaint(false).orElse(""));
+    }
+  }
+
+  /** Nodes count from 0, like the gateways of a history. */
+  private static String name(int node) {
+    return "node" + node;
+  }
+
+  private int sqlPort(int node) {
+    return basePort + PORTS_PER_NODE * node;
+  }
+
+  private int listeningPort(int node) {
+    return sqlPort(node) + 1;
+  }
+
+  private int advertisedPort(int node) {
+    return sqlPort(node) + 2;
+  }
+}

@@ -1,0 +1,41 @@
+package io.tidemark.checker.faults;
+
+import java.util.Locale;
+
+/** The faults that the injector knows. All are among those that the guarantees cover. */
+public enum FaultKind {
+  KILL,
+  KILL_LEADER,
+  KILL_ALL,
+  /** Long enough for the node's copies to be rebuilt elsewhere. */
+  KILL_FOR_LONG,
+  PAUSE,
+  PAUSE_LEADER,
+  ISOLATE,
+  ISOLATE_LEADER,
+  /** Nothing that the node sends arrives. */
+  MUTE,
+  /** Nothing reaches the node. */
+  DEAFEN,
+  /** Two nodes cannot reach each other, and both reach the rest. */
+  CUT_LINK,
+  SLOW_NETWORK,
+  /** Several isolations in a row, each about as long as it takes to notice one. */
+  FLAP,
+  WIPE_DISK,
+  OLD_DISK,
+  DAMAGE_FILE,
+  CLOCK,
+  RESTART_BROKER,
+  TWO_AT_ONCE,
+  /**
+   * Two coordinators commit without the third. One of them then forgets, and is left with the
+   * third: a majority that knows nothing of those commits.
+   */
+  FORGETFUL_MAJORITY;
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,27 @@
+package io.tidemark.checker.faults;
+
+import picocli.CommandLine.Option;
+
+/** The shape of a cluster on this machine. */
+public final class Layout {
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "Nodes; three are also coordinators. Default: ${DEFAULT-VALUE}.")
+  int nodes = 3;
+
+  @Option(names = "--shards", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  int shards = 32;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description = "Each node's budget. Default: ${DEFAULT-VALUE}.")
+  String memory = "1g";
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "All ports lie in P to P + 3 N + 1. Default: any free ones.")
+  int basePort;
+}

@@ -1,0 +1,86 @@
+package io.tidemark.checker.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.checker.schema.Change;
+import io.tidemark.checker.schema.Query;
+import java.util.List;
+
+/** One line of a history. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
+public sealed interface Entry {
+  /** Stands for an epoch that is not known. */
+  long NO_EPOCH = -1;
+
+  /** Something that a client asked of a gateway. */
+  sealed interface Request extends Entry {
+    Call call();
+  }
+
+  /** The tables exist and the load starts. */
+  record Start(long time, int gateways, int keys) implements Entry {}
+
+  /** The load has stopped and has had time to drain. What follows are the last reads. */
+  record Finish(long time) implements Entry {}
+
+  /** Consecutive committed events, and when the checker's own consumer got them from Kafka. */
+  record Ingest(long time, int log, long firstOffset, long firstSerial, int count)
+      implements Entry {}
+
+  /** How a read chose its epoch. */
+  enum Mode {
+    LATEST,
+    /** The latest, with {@code max_staleness} set to 2 s. */
+    FRESH,
+    /** That of the transaction's first statement. */
+    TRANSACTION,
+    PINNED
+  }
+
+  /**
+   * A query and its answer.
+   *
+   * @param since when the statement that chose the epoch started
+   * @param heldEpoch the epoch of the pin or the transaction
+   * @param epoch the epoch that the answer's rows named
+   */
+  record Read(
+      Call call,
+      Query query,
+      int argument,
+      Mode mode,
+      long since,
+      long heldEpoch,
+      long epoch,
+      long[][] rows)
+      implements Request {
+    /** An answer with no rows names no epoch, but a pin or a transaction still does. */
+    public long knownEpoch() {
+      return epoch == NO_EPOCH ? heldEpoch : epoch;
+    }
+  }
+
+  /** A writer has one write under way at a time, and none after one whose outcome is unknown. */
+  record Write(Call call, int writer, long seq, long amount, Change change) implements Request {}
+
+  record Increment(Call call, int counter) implements Request {}
+
+  record CreateView(Call call, int view) implements Request {}
+
+  record DropView(Call call, int view) implements Request {}
+
+  record Release(Call call, long epoch) implements Request {}
+
+  /**
+   * A fault, from whoever injected it.
+   *
+   * @param gateways those on the nodes that it hit
+   * @param healed when its cause was gone
+   * @param recovered when the cluster called itself healthy again, or the wait for that ended
+   */
+  record Fault(
+      String name, List<Integer> gateways, long start, long healed, long recovered, String detail)
+      implements Entry {}
+
+  /** A node ended by itself, or the cluster did not become healthy. */
+  record Breakdown(long time, String what) implements Entry {}
+}

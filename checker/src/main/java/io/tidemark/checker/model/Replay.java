@@ -1,0 +1,86 @@
+package io.tidemark.checker.model;
+
+import io.tidemark.checker.history.Entry.Read;
+import io.tidemark.checker.history.History;
+import io.tidemark.checker.schema.Query;
+import io.tidemark.checker.schema.Schema;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Walks through a history's epochs. Two answers fix what all others at an epoch must be: its
+ * offsets, and how far each writer has come.
+ */
+public final class Replay {
+  private final NavigableMap<Long, Read> offsets;
+  private final NavigableMap<Long, Read> progress;
+  private final EventTotals events;
+  private final Ledger ledger;
+
+  public Replay(History history) {
+    offsets = byEpoch(history, Query.OFFSETS);
+    progress = byEpoch(history, Query.WRITERS);
+    events = new EventTotals(new KafkaLog(history), history.start().keys());
+    ledger = new Ledger(history);
+  }
+
+  /** Returns the nearest epoch at or before this one whose offsets were seen. */
+  public Optional<Long> offsetsKnownBefore(long epoch) {
+    return Optional.ofNullable(offsets.floorKey(epoch));
+  }
+
+  /** Returns the nearest epoch at or after this one whose offsets were seen. */
+  public Optional<Long> offsetsKnownAfter(long epoch) {
+    return Optional.ofNullable(offsets.ceilingKey(epoch));
+  }
+
+  /** Returns the right answer, if the history fixes it. Epochs must not fall from call to call. */
+  public Optional<long[][]> answer(long epoch, Query query, int argument) {
+    return rows(epoch, query, argument).map(query::recorded);
+  }
+
+  private Optional<List<long[]>> rows(long epoch, Query query, int argument) {
+    return switch (query) {
+      case KEY -> eventsAt(epoch).map(totals -> totals.key(argument));
+      case ALL_KEYS -> eventsAt(epoch).map(EventTotals::keys);
+      case GROUPS -> eventsAt(epoch).map(EventTotals::groups);
+      case TOP -> eventsAt(epoch).map(EventTotals::top);
+      case JOINED -> eventsAt(epoch).flatMap(_ -> ledgerAt(epoch)).map(_ -> joined());
+      case ACCOUNTS -> ledgerAt(epoch).map(Ledger::accounts);
+      case BRANCHES -> ledgerAt(epoch).map(Ledger::branches);
+      case WRITERS, ENTRIES -> ledgerAt(epoch).map(Ledger::writers);
+      case WRITER ->
+          ledgerAt(epoch)
+              .map(at -> at.writers().stream().filter(row -> row[0] == argument).toList());
+      case NEW_VIEW -> rows(epoch, Schema.twinOfView(argument), 0);
+      case OFFSETS, COUNTER, COUNTERS, PIN -> Optional.empty();
+    };
+  }
+
+  private List<long[]> joined() {
+    return ledger.accounts().stream()
+        .map(account -> new long[] {account[0], events.count((int) account[0]), account[1]})
+        .filter(row -> row[1] > 0)
+        .toList();
+  }
+
+  private Optional<EventTotals> eventsAt(long epoch) {
+    Read read = offsets.get(epoch);
+    return read != null && events.advanceTo(KafkaLog.offsets(read))
+        ? Optional.of(events)
+        : Optional.empty();
+  }
+
+  private Optional<Ledger> ledgerAt(long epoch) {
+    Read read = progress.get(epoch);
+    return read != null && ledger.advanceTo(read.rows()) ? Optional.of(ledger) : Optional.empty();
+  }
+
+  private static NavigableMap<Long, Read> byEpoch(History history, Query query) {
+    NavigableMap<Long, Read> reads = new TreeMap<>();
+    history.answersByEpoch(query).forEach(read -> reads.putIfAbsent(read.knownEpoch(), read));
+    return reads;
+  }
+}

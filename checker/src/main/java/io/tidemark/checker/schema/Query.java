@@ -1,0 +1,65 @@
+package io.tidemark.checker.schema;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** What clients ask. Every column is a whole number, and the first is the epoch. */
+public enum Query {
+  OFFSETS(
+      "CASE source WHEN 'check_plain' THEN 0 ELSE "
+          + Schema.PARTITIONS
+          + " END + partition_id, next_offset FROM tidemark.source_offsets"
+          + " WHERE source IN ('check_plain', 'check_transactional')"),
+  KEY("k, n, total, latest FROM check_keys WHERE k = ?"),
+  ALL_KEYS("k, n, total, latest FROM check_keys"),
+  GROUPS("g, n, total FROM check_groups"),
+  TOP("k, total FROM check_top"),
+  JOINED("id, n, balance FROM check_joined"),
+  ACCOUNTS("id, balance FROM check_accounts"),
+  BRANCHES("g, n, total FROM check_branches"),
+  WRITER("writer, seq, n, total FROM check_writers WHERE writer = ?"),
+  WRITERS("writer, seq, n, total FROM check_writers"),
+  ENTRIES("writer, max(seq), count(*), sum(amount) FROM check_entries GROUP BY writer"),
+  COUNTER("id, n FROM check_counters WHERE id = ?"),
+  COUNTERS("id, n FROM check_counters"),
+  NEW_VIEW("g, n, total FROM check_new_#"),
+  PIN("");
+
+  private final String rest;
+
+  Query(String rest) {
+    this.rest = rest;
+  }
+
+  /** The argument becomes part of a view's name, or else is left to be bound. */
+  public String sql(int argument) {
+    return this == PIN
+        ? "SELECT pin_epoch()"
+        : "SELECT current_epoch(), " + rest.replace("#", Integer.toString(argument));
+  }
+
+  public boolean hasParameter() {
+    return rest.endsWith("?");
+  }
+
+  /**
+   * Returns rows as a history holds them: sorted, and for the one large result a single row of its
+   * count, its columns' sums and a hash.
+   */
+  public long[][] recorded(List<long[]> rows) {
+    if (this != ALL_KEYS || rows.isEmpty()) {
+      return rows.stream().sorted(Arrays::compare).toArray(long[][]::new);
+    }
+    long[] summary = new long[rows.getFirst().length + 2];
+    summary[0] = rows.size();
+    for (long[] row : rows) {
+      long hash = 0;
+      for (int column = 0; column < row.length; column++) {
+        summary[1 + column] += row[column];
+        hash = Events.mix(hash + row[column] + 1);
+      }
+      summary[summary.length - 1] += hash;
+    }
+    return new long[][] {summary};
+  }
+}

@@ -1,0 +1,106 @@
+package io.tidemark.checker.schema;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The checker's tables. All names start with {@code check_}, so it can share a cluster. */
+public final class Schema {
+  public static final int PARTITIONS = 4;
+
+  /** The partitions of the plain topic, followed by those of the transactional one. */
+  public static final int LOGS = 2 * PARTITIONS;
+
+  public static final int GROUPS = 16;
+  public static final int TOP = 10;
+  public static final int ACCOUNTS = 64;
+  public static final int BRANCHES = 8;
+  public static final long OPENING_BALANCE = 1_000_000;
+  public static final int COUNTERS = 4;
+  public static final int ROWS_PER_WRITE = 3;
+
+  private static final String EVENTS =
+      "(SELECT serial, k, amount FROM check_plain"
+          + " UNION ALL SELECT serial, k, amount FROM check_transactional) AS events";
+  private static final String GROUPS_FROM_EVENTS =
+      "SELECT k %% %1$d AS g, count(*) AS n, sum(amount) AS total FROM %2$s GROUP BY k %% %1$d"
+          .formatted(GROUPS, EVENTS);
+  private static final String GROUPS_FROM_KEYS =
+      "SELECT k %% %1$d AS g, sum(n) AS n, sum(total) AS total FROM check_keys GROUP BY k %% %1$d"
+          .formatted(GROUPS);
+  private static final String BRANCH_TOTALS =
+      "SELECT branch AS g, count(*) AS n, sum(balance) AS total FROM check_accounts GROUP BY branch";
+
+  /** The views that are built during a run take turns: over Kafka, a view and a table. */
+  private static final List<String> NEW_VIEWS =
+      List.of(GROUPS_FROM_EVENTS, GROUPS_FROM_KEYS, BRANCH_TOTALS);
+
+  private Schema() {}
+
+  /** Returns the statements that remove an earlier run's tables and create this one's. */
+  public static List<String> setUp(String brokers, List<String> topics) {
+    return List.of(
+        "DROP SOURCE IF EXISTS check_plain CASCADE",
+        "DROP SOURCE IF EXISTS check_transactional CASCADE",
+        "DROP TABLE IF EXISTS check_accounts CASCADE",
+        "DROP TABLE IF EXISTS check_entries CASCADE",
+        "DROP TABLE IF EXISTS check_counters CASCADE",
+        source("check_plain", brokers, topics.get(0)),
+        source("check_transactional", brokers, topics.get(1)),
+        "CREATE TABLE check_accounts (id bigint PRIMARY KEY, branch bigint, balance bigint)",
+        "CREATE TABLE check_counters (id bigint PRIMARY KEY, n bigint)",
+        "CREATE TABLE check_entries (writer bigint, seq bigint, part bigint, amount bigint,"
+            + " PRIMARY KEY (writer, seq, part))",
+        insert("accounts", ACCOUNTS, id -> id + ", " + id % BRANCHES + ", " + OPENING_BALANCE),
+        insert("counters", COUNTERS, id -> id + ", 0"),
+        view(
+            "keys",
+            "SELECT k, count(*) AS n, sum(amount) AS total, max(serial) AS latest FROM "
+                + EVENTS
+                + " GROUP BY k"),
+        view("groups", GROUPS_FROM_KEYS),
+        view("top", "SELECT k, total FROM check_keys ORDER BY total DESC, k LIMIT " + TOP),
+        view("branches", BRANCH_TOTALS),
+        view("joined", "SELECT id, n, balance FROM check_keys JOIN check_accounts ON k = id"),
+        view(
+            "writers",
+            "SELECT writer, max(seq) AS seq, count(*) AS n, sum(amount) AS total"
+                + " FROM check_entries GROUP BY writer"));
+  }
+
+  public static String createView(int number) {
+    return view("new_" + number, definition(number));
+  }
+
+  public static String dropView(int number) {
+    return "DROP MATERIALIZED VIEW check_new_" + number;
+  }
+
+  /** Returns the query on a standing view that a new view must agree with. */
+  public static Query twinOfView(int number) {
+    return definition(number).equals(BRANCH_TOTALS) ? Query.BRANCHES : Query.GROUPS;
+  }
+
+  private static String definition(int number) {
+    return NEW_VIEWS.get(number % NEW_VIEWS.size());
+  }
+
+  private static String source(String name, String brokers, String topic) {
+    return """
+    CREATE SOURCE %s (serial bigint, k bigint, amount bigint)
+    WITH (connector = 'kafka', brokers = '%s', topic = '%s', format = 'json')\
+    """
+        .formatted(name, brokers, topic);
+  }
+
+  private static String view(String name, String query) {
+    return "CREATE MATERIALIZED VIEW check_" + name + " AS " + query;
+  }
+
+  private static String insert(String table, int rows, IntFunction<String> row) {
+    return IntStream.range(0, rows)
+        .mapToObj(row)
+        .collect(Collectors.joining("), (", "INSERT INTO check_" + table + " VALUES (", ")"));
+  }
+}

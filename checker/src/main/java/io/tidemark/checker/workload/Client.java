@@ -1,0 +1,45 @@
+package io.tidemark.checker.workload;
+
+import io.tidemark.checker.history.Entry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Something that one thread does again and again, with its own session on each gateway. */
+abstract class Client implements AutoCloseable {
+  final Consumer<Entry> history;
+  private final List<String> gateways;
+  private final List<Session> opened = new ArrayList<>();
+
+  Client(List<String> gateways, Consumer<Entry> history) {
+    this.gateways = gateways;
+    this.history = history;
+  }
+
+  abstract void step();
+
+  final Session session(int gateway) {
+    Session session = new Session(gateway, gateways.get(gateway), history);
+    opened.add(session);
+    return session;
+  }
+
+  final List<Session> sessions() {
+    return IntStream.range(0, gateways.size()).mapToObj(this::session).toList();
+  }
+
+  static int below(int bound) {
+    return ThreadLocalRandom.current().nextInt(bound);
+  }
+
+  static <T> T anyOf(List<T> choices) {
+    return choices.get(below(choices.size()));
+  }
+
+  @Override
+  public final void close() {
+    opened.forEach(Session::close);
+  }
+}

@@ -1,0 +1,26 @@
+package io.tidemark.checker.workload;
+
+import io.tidemark.checker.schema.Schema;
+import picocli.CommandLine.Option;
+
+/** The size of the Kafka load. */
+public final class Load {
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Events a second. Default: ${DEFAULT-VALUE}.")
+  int eventsPerSecond = 20_000;
+
+  @Option(
+      names = "--keys",
+      paramLabel = "N",
+      description = "Keys in the largest view. Default: ${DEFAULT-VALUE}.")
+  int keys = 20_000;
+
+  void validate() {
+    if (eventsPerSecond < 100 || keys < Schema.ACCOUNTS) {
+      throw new IllegalArgumentException(
+          "--rate must be at least 100, and --keys at least " + Schema.ACCOUNTS);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.tidemark.checker.workload;
+
+import io.tidemark.checker.history.Clock;
+import io.tidemark.checker.history.Entry;
+import io.tidemark.checker.schema.Schema;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.LongDeserializer;
+
+/** Records which committed event lies at which offset, as Kafka's own consumer sees it. */
+final class LogReader {
+  private final Topics topics;
+  private final Consumer<Entry> history;
+  private final List<TopicPartition> partitions;
+
+  LogReader(Topics topics, Consumer<Entry> history) {
+    this.topics = topics;
+    this.history = history;
+    partitions = IntStream.range(0, Schema.LOGS).mapToObj(topics::partition).toList();
+  }
+
+  /** Reads to the end of the logs once the producers have stopped. */
+  void runWhile(BooleanSupplier producing) {
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            topics.brokers(),
+            "isolation.level",
+            "read_committed",
+            "auto.offset.reset",
+            "earliest",
+            "max.poll.records",
+            100_000);
+    try (var consumer =
+        new KafkaConsumer<>(settings, new LongDeserializer(), new ByteArrayDeserializer())) {
+      consumer.assign(partitions);
+      while (producing.getAsBoolean()) {
+        poll(consumer);
+      }
+      // A transaction's markers are written after its commit has returned.
+      Clock.sleepMillis(500);
+      Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
+      while (ends.entrySet().stream()
+          .anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
+        poll(consumer);
+      }
+    }
+  }
+
+  private void poll(KafkaConsumer<Long, byte[]> consumer) {
+    ConsumerRecords<Long, byte[]> polled = consumer.poll(Duration.ofMillis(100));
+    long now = Clock.now();
+    for (int log = 0; log < Schema.LOGS; log++) {
+      List<ConsumerRecord<Long, byte[]>> records = polled.records(partitions.get(log));
+      int first = 0;
+      for (int next = 1; next <= records.size(); next++) {
+        if (next == records.size() || !follows(records.get(next - 1), records.get(next))) {
+          ConsumerRecord<Long, byte[]> head = records.get(first);
+          history.accept(new Entry.Ingest(now, log, head.offset(), head.key(), next - first));
+          first = next;
+        }
+      }
+    }
+    Clock.sleepMillis(20);
+  }
+
+  private static boolean follows(ConsumerRecord<Long, byte[]> a, ConsumerRecord<Long, byte[]> b) {
+    return b.offset() == a.offset() + 1 && b.key() == a.key() + Schema.LOGS;
+  }
+}

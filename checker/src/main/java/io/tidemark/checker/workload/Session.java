@@ -1,0 +1,189 @@
+package io.tidemark.checker.workload;
+
+import io.tidemark.checker.history.Call;
+import io.tidemark.checker.history.Clock;
+import io.tidemark.checker.history.Entry;
+import io.tidemark.checker.history.Entry.Mode;
+import io.tidemark.checker.history.Entry.Read;
+import io.tidemark.checker.schema.Query;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One client's connection to one gateway. It reconnects when needed, and never retries. */
+final class Session implements AutoCloseable {
+  /** Recorded in place of a SQLSTATE when an answer has an impossible shape. */
+  private static final String MALFORMED = "malformed";
+
+  private static final int TIMEOUT_SECONDS = 60;
+  private static final long PAUSE_AFTER_FAILURE_MILLIS = 100;
+
+  interface Work {
+    void run(Connection connection) throws SQLException, IOException;
+  }
+
+  private final int gateway;
+  private final String url;
+  private final Consumer<Entry> history;
+  private @Nullable Connection connection;
+
+  Session(int gateway, String address, Consumer<Entry> history) {
+    this.gateway = gateway;
+    this.history = history;
+    url =
+        "jdbc:postgresql://%s/tidemark?user=tidemark&socketTimeout=%d"
+            .formatted(address, TIMEOUT_SECONDS);
+  }
+
+  static void execute(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  static void change(Connection connection, String sql, int expectedRows) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      int rows = statement.executeUpdate(sql);
+      if (rows != expectedRows) {
+        throw new SQLException(sql + " changed " + rows + " rows", MALFORMED);
+      }
+    }
+  }
+
+  Call call(String sql) {
+    return call(open -> execute(open, sql));
+  }
+
+  /** A failure ends any transaction that is open. */
+  Call call(Work work) {
+    long start = Clock.now();
+    try {
+      work.run(connect());
+      return new Call(gateway, start, Clock.now(), "", "");
+    } catch (SQLException | IOException e) {
+      String code = e instanceof SQLException sql ? String.valueOf(sql.getSQLState()) : "08006";
+      if (connection == null && code.startsWith("08")) {
+        code = Call.NOT_CONNECTED;
+      }
+      Call failed = new Call(gateway, start, Clock.now(), code, String.valueOf(e.getMessage()));
+      rollBack();
+      Clock.sleepMillis(PAUSE_AFTER_FAILURE_MILLIS);
+      return failed;
+    }
+  }
+
+  Read read(Query query, int argument) {
+    return read(query, argument, Mode.LATEST, null, _ -> {});
+  }
+
+  /** The limit stays set, so a session that calls this makes no other reads. */
+  Read readFresh(Query query) {
+    return read(query, 0, Mode.FRESH, null, open -> execute(open, "SET max_staleness = '2s'"));
+  }
+
+  /** The pin stays set, so a session that calls this makes no other reads. */
+  Read readPinned(Read pin, Query query, int argument) {
+    return read(
+        query,
+        argument,
+        Mode.PINNED,
+        pin,
+        open -> execute(open, "SET read_epoch = " + pin.epoch()));
+  }
+
+  /** Opens a transaction by reading its offsets. */
+  Read begin() {
+    return read(Query.OFFSETS, 0, Mode.LATEST, null, open -> open.setAutoCommit(false));
+  }
+
+  Read readWithin(Read first, Query query, int argument) {
+    return read(query, argument, Mode.TRANSACTION, first, _ -> {});
+  }
+
+  void rollBack() {
+    try {
+      if (connection != null && !connection.getAutoCommit()) {
+        connection.rollback();
+        connection.setAutoCommit(true);
+      }
+    } catch (SQLException broken) {
+      close();
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (connection != null) {
+        connection.close();
+      }
+    } catch (SQLException broken) {
+      // It is of no further use either way.
+    }
+    connection = null;
+  }
+
+  private Connection connect() throws SQLException {
+    if (connection == null) {
+      connection = DriverManager.getConnection(url);
+    }
+    return connection;
+  }
+
+  private Read read(Query query, int argument, Mode mode, @Nullable Read holder, Work before) {
+    List<long[]> fetched = new ArrayList<>();
+    Call call =
+        call(open -> {
+          before.run(open);
+          fetched.addAll(fetch(open, query, argument));
+        });
+    Read read =
+        new Read(
+            call,
+            query,
+            argument,
+            mode,
+            (holder == null ? call : holder.call()).start(),
+            holder == null ? Entry.NO_EPOCH : holder.epoch(),
+            fetched.isEmpty() ? Entry.NO_EPOCH : fetched.getFirst()[0],
+            query.recorded(fetched.stream().map(r -> Arrays.copyOfRange(r, 1, r.length)).toList()));
+    history.accept(read);
+    return read;
+  }
+
+  private static List<long[]> fetch(Connection open, Query query, int argument)
+      throws SQLException {
+    try (PreparedStatement statement = open.prepareStatement(query.sql(argument))) {
+      if (query.hasParameter()) {
+        statement.setLong(1, argument);
+      }
+      try (ResultSet result = statement.executeQuery()) {
+        List<long[]> rows = new ArrayList<>();
+        int width = result.getMetaData().getColumnCount();
+        while (result.next()) {
+          long[] row = new long[width];
+          for (int column = 0; column < width; column++) {
+            row[column] = result.getLong(column + 1);
+            if (result.wasNull()) {
+              throw new SQLException("a NULL in column " + (column + 1), MALFORMED);
+            }
+          }
+          rows.add(row);
+          if (row[0] != rows.getFirst()[0]) {
+            throw new SQLException("rows of different epochs", MALFORMED);
+          }
+        }
+        return rows;
+      }
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.tidemark.checker.workload;
+
+import io.tidemark.checker.history.Call;
+import io.tidemark.checker.history.Clock;
+import io.tidemark.checker.history.Entry;
+import io.tidemark.checker.schema.Schema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Runs all clients against a cluster, and records them. */
+public final class Workload {
+  private static final int WRITERS_PER_GATEWAY = 2;
+  private static final long DRAIN_MILLIS = 3000;
+  private static final Executor OWN_THREAD = task -> Thread.ofPlatform().daemon().start(task);
+
+  private final List<String> gateways;
+  private final Consumer<Entry> history;
+  private final AtomicInteger newestView = new AtomicInteger();
+  private final List<CompletableFuture<Void>> producers = new ArrayList<>();
+  private final List<CompletableFuture<Void>> writers = new ArrayList<>();
+  private final List<CompletableFuture<Void>> readers = new ArrayList<>();
+  private volatile boolean writing = true;
+  private volatile boolean reading = true;
+
+  private Workload(List<String> gateways, Consumer<Entry> history) {
+    this.gateways = gateways;
+    this.history = history;
+  }
+
+  /**
+   * Creates the tables, keeps up the load while {@code meanwhile} runs, and reads all once more.
+   */
+  public static void run(
+      List<String> gateways,
+      String brokers,
+      Load load,
+      Consumer<Entry> history,
+      Runnable meanwhile) {
+    load.validate();
+    Topics topics = Topics.create(brokers);
+    Workload workload = new Workload(gateways, history);
+    workload.createTables(topics);
+    history.accept(new Entry.Start(Clock.now(), gateways.size(), load.keys));
+    try {
+      workload.startEvents(topics, load);
+      workload.startClients(load.keys);
+      meanwhile.run();
+    } finally {
+      workload.finish();
+    }
+  }
+
+  private void createTables(Topics topics) {
+    try (Session session = new Session(0, gateways.getFirst(), history)) {
+      for (String sql : Schema.setUp(topics.brokers(), topics.names())) {
+        Call call = session.call(sql);
+        if (!call.succeeded()) {
+          throw new IllegalStateException(
+              sql + " failed with " + call.code() + ": " + call.message());
+        }
+      }
+    }
+  }
+
+  private void startEvents(Topics topics, Load load) {
+    int inTransactions = load.eventsPerSecond / 4;
+    for (EventProducer producer :
+        List.of(
+            new EventProducer(topics, false, load.eventsPerSecond - inTransactions, load.keys),
+            new EventProducer(topics, true, inTransactions, load.keys))) {
+      producers.add(spawn(() -> producer.runWhile(() -> writing)));
+    }
+    LogReader reader = new LogReader(topics, history);
+    writers.add(spawn(() -> reader.runWhile(() -> !producers.stream().allMatch(Future::isDone))));
+  }
+
+  private void startClients(int keys) {
+    AtomicInteger writerIds = new AtomicInteger();
+    for (int gateway = 0; gateway < gateways.size(); gateway++) {
+      for (int i = 0; i < WRITERS_PER_GATEWAY; i++) {
+        writers.add(repeat(new TableWriter(gateways, history, gateway, writerIds), () -> writing));
+      }
+      readers.add(repeat(new Prober(gateways, history, gateway, keys), () -> reading));
+      writers.add(repeat(new Auditor(gateways, history, gateway, newestView), () -> writing));
+    }
+    writers.add(repeat(new ViewBuilder(gateways, history, newestView), () -> writing));
+    readers.add(repeat(new Pinner(gateways, history, newestView), () -> reading));
+  }
+
+  private void finish() {
+    writing = false;
+    try {
+      producers.forEach(CompletableFuture::join);
+      writers.forEach(CompletableFuture::join);
+      Clock.sleepMillis(DRAIN_MILLIS);
+      history.accept(new Entry.Finish(Clock.now()));
+      for (int gateway = 0; gateway < gateways.size(); gateway++) {
+        try (Auditor auditor = new Auditor(gateways, history, gateway, newestView)) {
+          auditor.audit(0);
+        }
+      }
+      // Long enough to see that epochs advance with no input.
+      Clock.sleepMillis(2000);
+    } finally {
+      reading = false;
+      readers.forEach(CompletableFuture::join);
+    }
+  }
+
+  private static CompletableFuture<Void> repeat(Client client, BooleanSupplier running) {
+    return spawn(() -> {
+      try (client) {
+        while (running.getAsBoolean()) {
+          client.step();
+        }
+      }
+    });
+  }
+
+  private static CompletableFuture<Void> spawn(Runnable task) {
+    return CompletableFuture.runAsync(task, OWN_THREAD);
+  }
+}
