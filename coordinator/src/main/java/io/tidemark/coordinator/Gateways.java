@@ -6,34 +6,43 @@ import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToCoordinator.GatewayStatus;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The gateways' leases, which decide what the next commit keeps readable. They run on this node's
- * monotonic time.
+ * monotonic time. Each process has its own, since a late heartbeat of an earlier one looks like
+ * news.
  */
 final class Gateways {
   /** A silent gateway's transactions keep their epochs at least as long as a pin does. */
   private static final long LEASE_NANOS = Leader.PIN_LIFETIME.toNanos();
 
+  /** A process that is heard for this long is alive, so the node's other processes are not. */
+  private static final long SUCCESSION_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** Stands for whichever process the log's lease belonged to. */
+  private static final long INHERITED = 0;
+
   private final Clock clock;
-  private final SortedMap<NodeId, Lease> leases = new TreeMap<>();
+  private final SortedMap<NodeId, SortedMap<Long, Lease>> leases = new TreeMap<>();
 
   private static final class Lease {
     final GatewayStatus status;
     final long renewedNanos;
+    final long unbrokenSinceNanos;
 
     /** Set once the gateway is silent: the newest epoch that it can have begun a transaction at. */
     long lastPossibleEpoch = -1;
 
-    Lease(GatewayStatus status, long renewedNanos) {
+    Lease(GatewayStatus status, long renewedNanos, long unbrokenSinceNanos) {
       this.status = status;
       this.renewedNanos = renewedNanos;
+      this.unbrokenSinceNanos = unbrokenSinceNanos;
     }
   }
 
@@ -43,31 +52,45 @@ final class Gateways {
 
   /** Renews a lease, and returns false for a status that was seen or overtaken. */
   boolean accept(GatewayStatus status) {
-    Lease last = leases.get(status.gateway());
-    if (last != null
-        && last.status.incarnation() == status.incarnation()
-        && last.status.sequence() >= status.sequence()) {
+    SortedMap<Long, Lease> own = leases.computeIfAbsent(status.gateway(), _ -> new TreeMap<>());
+    Lease last = own.get(status.incarnation());
+    if (last != null && last.status.sequence() >= status.sequence()) {
       return false;
     }
-    leases.put(status.gateway(), new Lease(status, clock.nanos()));
+    long now = clock.nanos();
+    long sinceNanos = last != null && isHeard(last) ? last.unbrokenSinceNanos : now;
+    if (now - sinceNanos > SUCCESSION_NANOS) {
+      own.values().removeIf(other -> !isHeard(other));
+    }
+    own.put(status.incarnation(), new Lease(status, now, sinceNanos));
     return true;
   }
 
   /** Starts leases afresh for a new leader, which may never have heard from those in the log. */
   void inherit(History history) {
+    leases
+        .values()
+        .forEach(own ->
+            own.values().stream()
+                .filter(lease -> !isHeard(lease))
+                .forEach(lease -> lease.lastPossibleEpoch = 0));
     history
         .holds()
         .forEach((gateway, held) -> {
-          Lease own = leases.get(gateway);
-          if (own == null || !isHeard(own)) {
-            ToCoordinator.Knowledge nothing = new ToCoordinator.Knowledge(0, -1, -1);
-            Lease lease =
-                new Lease(
-                    new GatewayStatus(gateway, 0, 0, nothing, 0, held),
-                    clock.nanos() - Workers.SILENCE.toNanos());
-            lease.lastPossibleEpoch = 0;
-            leases.put(gateway, lease);
-          }
+          // Only a gateway that was heard at the last commit holds an epoch from the floor on.
+          boolean wasServing = held.getLast() >= history.floor();
+          GatewayStatus status =
+              new GatewayStatus(
+                  gateway,
+                  INHERITED,
+                  0,
+                  new ToCoordinator.Knowledge(0, -1, -1),
+                  history.floor(),
+                  held);
+          long silentNanos = clock.nanos() - Workers.SILENCE.toNanos();
+          Lease lease = new Lease(status, silentNanos, silentNanos);
+          lease.lastPossibleEpoch = wasServing ? history.latest().epoch() + 1 : 0;
+          leases.computeIfAbsent(gateway, _ -> new TreeMap<>()).put(INHERITED, lease);
         });
   }
 
@@ -76,12 +99,11 @@ final class Gateways {
   }
 
   boolean isHeard(NodeId gateway) {
-    Lease lease = leases.get(gateway);
-    return lease != null && isHeard(lease);
+    return heard().stream().anyMatch(status -> status.gateway().equals(gateway));
   }
 
   List<GatewayStatus> heard() {
-    return leases.values().stream().filter(this::isHeard).map(lease -> lease.status).toList();
+    return all().filter(this::isHeard).map(lease -> lease.status).toList();
   }
 
   /** Returns the oldest epoch that short queries may be reading. */
@@ -99,21 +121,34 @@ final class Gateways {
    */
   SortedMap<NodeId, List<Long>> holds(History history) {
     SortedMap<NodeId, List<Long>> holds = new TreeMap<>();
-    leases.forEach((gateway, lease) -> {
-      SortedSet<Long> held = new TreeSet<>(lease.status.held());
-      if (!isHeard(lease)) {
-        if (lease.lastPossibleEpoch < 0) {
-          lease.lastPossibleEpoch = history.latest().epoch();
-        }
-        // Any coordinator that confirms epochs to it also passes its heartbeats on, so it stopped
-        // learning of new ones about when it fell silent.
-        history.readableEpochs(lease.status.floor(), lease.lastPossibleEpoch).forEach(held::add);
-      }
-      if (!held.isEmpty() && clock.nanos() - lease.renewedNanos < LEASE_NANOS) {
-        holds.put(gateway, List.copyOf(held));
+    leases.forEach((gateway, own) -> {
+      own.values().removeIf(lease -> clock.nanos() - lease.renewedNanos > LEASE_NANOS);
+      List<Long> held =
+          own.values().stream().flatMap(lease -> held(lease, history)).distinct().sorted().toList();
+      if (!held.isEmpty()) {
+        holds.put(gateway, held);
       }
     });
     return holds;
+  }
+
+  private Stream<Long> held(Lease lease, History history) {
+    long latest = history.latest().epoch();
+    if (isHeard(lease)) {
+      return Stream.concat(lease.status.held().stream(), Stream.of(latest));
+    }
+    if (lease.lastPossibleEpoch < 0) {
+      lease.lastPossibleEpoch = latest;
+    }
+    // Any coordinator that confirms epochs to it also passes its heartbeats on, so it stopped
+    // learning of new ones about when it fell silent.
+    return Stream.concat(
+        lease.status.held().stream(),
+        history.readableEpochs(lease.status.floor(), lease.lastPossibleEpoch).stream());
+  }
+
+  private Stream<Lease> all() {
+    return leases.values().stream().flatMap(own -> own.values().stream());
   }
 
   private boolean isHeard(Lease lease) {

@@ -63,6 +63,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private Stamp proposed;
   private long proposedPlacement;
   private long placedNanos;
+  private long generationNanos;
   private long checkedNanos;
   private long grownNanos;
   private long stallNanos = STALL_NANOS;
@@ -82,7 +83,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     this.state = state;
     this.workers = workers;
     this.gateways = gateways;
-    supervisor = new Supervisor(clock, workers, formation);
+    supervisor = new Supervisor(clock, workers, formation, state.placement());
     watch = new SourceWatch(clock, connectors);
     author = platform.newRandom().nextLong();
     startedNanos = clock.nanos();
@@ -135,6 +136,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     }
     placedNanos = clock.nanos();
     if (newGeneration) {
+      generationNanos = placedNanos;
       driver = new EpochDriver(platform, state, workers, watch, pacing, this);
     }
   }
@@ -179,10 +181,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       Placement adjusted = supervisor.adjust(placement, proposed.epoch(), grow);
       if (adjusted != null) {
         propose(adjusted);
-      } else if (grow
-          && clock.nanos() - placedNanos > CALM_NANOS
-          && supervisor.wantsHandover(placement)) {
-        recover("shards change their leaders");
+      } else if (grow && clock.nanos() - placedNanos > CALM_NANOS) {
+        supervisor
+            .wantsHandover(placement, clock.nanos() - generationNanos)
+            .ifPresent(this::recover);
       }
     }
     String obstacle = obstacle();

@@ -34,8 +34,11 @@ public record Placement(
    *
    * @param incarnation is new whenever the worker may have lost anything, so that it cannot take up
    *     a duty that was given to it on the strength of what it had before
+   * @param weight its share of the sources' partitions, relative to the other members'
    */
-  public record Member(NodeId node, long incarnation) {}
+  public record Member(NodeId node, long incarnation, int weight) {
+    public static final int FULL_WEIGHT = 100;
+  }
 
   /** Returns the last epoch of a copy with this head that no recovery so far has rolled back. */
   public long survivingEpoch(Stamp head) {

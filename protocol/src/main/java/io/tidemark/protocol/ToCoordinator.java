@@ -18,6 +18,7 @@ public sealed interface ToCoordinator {
    *
    * @param sequence rises within an incarnation
    * @param fault why the worker is out of service
+   * @param busy the share of their time that its lanes work
    * @param placementVersion the newest placement that it has
    * @param durable what its disk holds
    * @param work its part in the newest generation that it has rolled back to
@@ -28,6 +29,7 @@ public sealed interface ToCoordinator {
       String address,
       String machine,
       @Nullable String fault,
+      double busy,
       long placementVersion,
       List<Holding> durable,
       Work work)
@@ -44,6 +46,7 @@ public sealed interface ToCoordinator {
    * @param waitingFor the nodes whose rows or deltas it lacks for the next epoch to commit
    * @param oldestUnreadMillis for each source, as {@code SourceReader.Backlog} defines it
    * @param writesWaiting whether users' writes wait for the next barrier
+   * @param hotShards the shards that get many times a typical shard's rows, with how many times
    */
   record Work(
       long generation,
@@ -51,9 +54,17 @@ public sealed interface ToCoordinator {
       List<EpochResult> results,
       List<NodeId> waitingFor,
       SortedMap<RelationId, Long> oldestUnreadMillis,
-      boolean writesWaiting) {
+      boolean writesWaiting,
+      SortedMap<Integer, Integer> hotShards) {
     public static Work idle(long generation, List<NodeId> waitingFor) {
-      return new Work(generation, 0, List.of(), waitingFor, Collections.emptySortedMap(), false);
+      return new Work(
+          generation,
+          0,
+          List.of(),
+          waitingFor,
+          Collections.emptySortedMap(),
+          false,
+          Collections.emptySortedMap());
     }
   }
 

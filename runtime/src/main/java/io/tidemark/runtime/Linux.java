@@ -9,19 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** System calls that Java lacks. Elsewhere than on Linux they do nothing. */
 public final class Linux {
-  /**
-   * A third of the usual share of the CPU: enough to yield, not to starve beside other programs.
-   */
-  private static final int NICENESS = 5;
-
   private static final @Nullable MethodHandle NICE = find("nice");
   private static final @Nullable MethodHandle DUP = find("dup");
 
   private Linux() {}
 
   /** Lowers the calling thread's priority, which {@link Thread#setPriority} does not. */
-  public static void lowerThreadPriority() {
-    call(NICE, NICENESS);
+  public static void lowerThreadPriority(int niceness) {
+    call(NICE, niceness);
   }
 
   /** Returns a second descriptor for the same file or socket, or -1. */

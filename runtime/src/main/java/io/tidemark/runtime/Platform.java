@@ -14,7 +14,12 @@ public interface Platform {
   /** Starts a loop, which is one thread in production. */
   Loop newLoop(String name);
 
-  /** Starts a loop for bulk work, whose thread yields the CPU to those of {@link #newLoop}. */
+  /** Starts a loop for steady, heavy work, whose thread lets those of {@link #newLoop} go first. */
+  default Loop newLaneLoop(String name) {
+    return newLoop(name);
+  }
+
+  /** Starts a loop for bulk work, whose thread yields the CPU to all others. */
   Loop newBulkLoop(String name);
 
   /** Returns a new source of random numbers, for use by one loop. */

@@ -51,7 +51,10 @@ final class Generation {
   /** Rolls back and starts. Nothing of an earlier generation may still be running. */
   void enter(long incarnation, Runnable onBaseMissing) {
     Placement entered = placement;
-    boolean member = entered.members().contains(new Placement.Member(context.self(), incarnation));
+    boolean member =
+        entered.members().stream()
+            .anyMatch(
+                other -> other.node().equals(context.self()) && other.incarnation() == incarnation);
     int[] shards = context.store().shards().stream().toArray();
     int lanes = context.lanes().size();
     int[] lanesLeft = {lanes};

@@ -56,6 +56,7 @@ public final class Worker {
   private final Loop control;
   private final Loop copyLoop;
   private final List<Lane> lanes;
+  private final Utilisation utilisation;
   private final ShardRequests requests = Requests.create();
   private final RandomGenerator random;
   private final RandomGenerator copyRandom;
@@ -83,10 +84,13 @@ public final class Worker {
     this.settings = settings;
     control = platform.newLoop("worker");
     copyLoop = platform.newLoop("copy");
+    utilisation = new Utilisation(platform.clock());
     lanes =
         IntStream.range(0, settings.lanes())
             .mapToObj(i ->
-                new Lane(platform.newLoop("lane-" + i), new Intake(connectors, platform.clock())))
+                new Lane(
+                    utilisation.measure(platform.newLaneLoop("lane-" + i)),
+                    new Intake(connectors, platform.clock())))
             .toList();
     random = platform.newRandom();
     copyRandom = platform.newRandom();
@@ -258,6 +262,7 @@ public final class Worker {
             settings.address(),
             settings.machine(),
             fault,
+            utilisation.sample(),
             placement.version(),
             durable,
             current == null ? ToCoordinator.Work.idle(0, List.of()) : current.work());

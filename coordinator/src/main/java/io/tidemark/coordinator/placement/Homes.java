@@ -10,15 +10,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.function.ToIntFunction;
 
 /** Spreads the copies of shards evenly over workers and machines, moving as few as it can. */
 final class Homes {
   private final SortedMap<NodeId, String> machines;
+  private final ToIntFunction<NodeId> weights;
   private final List<List<NodeId>> homes = new ArrayList<>();
   private final Map<NodeId, Integer> load = new HashMap<>();
 
-  private Homes(SortedMap<NodeId, String> machines) {
+  private Homes(SortedMap<NodeId, String> machines, ToIntFunction<NodeId> weights) {
     this.machines = machines;
+    this.weights = weights;
   }
 
   /**
@@ -26,8 +29,11 @@ final class Homes {
    *
    * @param machines the workers to use, with the machine of each
    */
-  static List<List<NodeId>> spread(List<List<NodeId>> current, SortedMap<NodeId, String> machines) {
-    Homes spread = new Homes(machines);
+  static List<List<NodeId>> spread(
+      List<List<NodeId>> current,
+      SortedMap<NodeId, String> machines,
+      ToIntFunction<NodeId> weights) {
+    Homes spread = new Homes(machines, weights);
     spread.keep(current);
     spread.fill();
     spread.level();
@@ -87,7 +93,7 @@ final class Homes {
             others.stream()
                 .filter(other -> Objects.equals(machines.get(other), machines.get(node)))
                 .count())
-        .thenComparingInt(node -> load.getOrDefault(node, 0));
+        .thenComparingDouble(node -> (load.getOrDefault(node, 0) + 1.0) / weights.applyAsInt(node));
   }
 
   private void add(List<NodeId> nodes, NodeId node) {

@@ -7,8 +7,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ToIntFunction;
 
-/** Spreads the lead of shards evenly, moving as few as it can. */
+/** Spreads the lead of shards by nodes' weights and shards' costs, moving as few as it can. */
 final class Leaders {
   private Leaders() {}
 
@@ -17,22 +19,31 @@ final class Leaders {
    *
    * @param candidates for each shard, at least one node that may lead it
    */
-  static List<NodeId> choose(List<NodeId> current, List<List<NodeId>> candidates) {
+  static List<NodeId> choose(
+      List<NodeId> current,
+      List<List<NodeId>> candidates,
+      ToIntFunction<NodeId> weights,
+      IntUnaryOperator costs) {
     List<NodeId> leaders = new ArrayList<>(current);
     Map<NodeId, Integer> load = new HashMap<>();
-    leaders.forEach(node -> load.merge(node, 1, Integer::sum));
-    Comparator<NodeId> byLoad = Comparator.comparingInt(node -> load.getOrDefault(node, 0));
+    for (int shard = 0; shard < leaders.size(); shard++) {
+      load.merge(leaders.get(shard), costs.applyAsInt(shard), Integer::sum);
+    }
     boolean moved = true;
     while (moved) {
       moved = false;
       for (int shard = 0; shard < leaders.size(); shard++) {
+        int cost = costs.applyAsInt(shard);
+        Comparator<NodeId> byLoad =
+            Comparator.comparingDouble(
+                node -> (load.getOrDefault(node, 0) + cost) / (double) weights.applyAsInt(node));
         NodeId old = leaders.get(shard);
-        load.merge(old, -1, Integer::sum);
+        load.merge(old, -cost, Integer::sum);
         NodeId best = Collections.min(candidates.get(shard), byLoad);
         NodeId chosen =
             candidates.get(shard).contains(old) && byLoad.compare(old, best) <= 0 ? old : best;
         leaders.set(shard, chosen);
-        load.merge(chosen, 1, Integer::sum);
+        load.merge(chosen, cost, Integer::sum);
         moved |= !chosen.equals(old);
       }
     }

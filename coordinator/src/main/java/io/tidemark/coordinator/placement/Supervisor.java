@@ -44,6 +44,7 @@ public final class Supervisor {
   private final Workers workers;
   private final Formation formation;
   private final Probation probation;
+  private final Balance balance;
   private final long startedNanos;
   private final Map<NodeId, Long> downSinceNanos = new HashMap<>();
   private final Map<NodeId, Long> relied = new HashMap<>();
@@ -52,11 +53,12 @@ public final class Supervisor {
   /** The shape of a new cluster, and how many workers it waits for. */
   public record Formation(int shards, int workers) {}
 
-  public Supervisor(Clock clock, Workers workers, Formation formation) {
+  public Supervisor(Clock clock, Workers workers, Formation formation, Placement placement) {
     this.clock = clock;
     this.workers = workers;
     this.formation = formation;
     this.probation = new Probation(clock);
+    this.balance = new Balance(workers, placement);
     this.startedNanos = clock.nanos();
   }
 
@@ -123,10 +125,15 @@ public final class Supervisor {
     return nextGeneration(old, base, shards);
   }
 
-  /** Returns whether a new generation would spread the lead of shards better. */
-  public boolean wantsHandover(Placement placement) {
-    return !chooseLeaders(placement.shards())
-        .equals(placement.shards().stream().map(ShardPlacement::leader).toList());
+  /** Returns why a new generation would spread the work better, if it would. */
+  public Optional<String> wantsHandover(Placement placement, long generationNanos) {
+    List<NodeId> leaders = placement.shards().stream().map(ShardPlacement::leader).toList();
+    return balance
+        .review(placement, generationNanos)
+        .or(() ->
+            chooseLeaders(placement.shards()).equals(leaders)
+                ? Optional.empty()
+                : Optional.of("shards change their leaders"));
   }
 
   /**
@@ -192,7 +199,11 @@ public final class Supervisor {
       return null;
     }
     List<ShardPlacement> shards =
-        Homes.spread(Collections.nCopies(formation.shards(), List.of()), machines(up)).stream()
+        Homes.spread(
+                Collections.nCopies(formation.shards(), List.of()),
+                machines(up),
+                balance::copyWeight)
+            .stream()
             .map(homes -> new ShardPlacement(homes.getFirst(), homes, homes))
             .toList();
     return nextGeneration(Placement.NONE, Stamp.ORIGIN, shards);
@@ -206,7 +217,10 @@ public final class Supervisor {
                 new ShardPlacement(leaders.get(i), copies.get(i).homes(), copies.get(i).inSync()))
             .toList();
     List<Member> members =
-        new TreeSet<>(leaders).stream().map(node -> new Member(node, incarnation(node))).toList();
+        new TreeSet<>(leaders)
+            .stream()
+                .map(node -> new Member(node, incarnation(node), balance.weight(node)))
+                .toList();
     long generation = old.generation() + 1;
     return new Placement(
         old.version() + 1,
@@ -236,7 +250,11 @@ public final class Supervisor {
       candidates.add(
           prefer(prefer(fit, node -> !catchingUp.contains(node)), shard.homes()::contains));
     }
-    return Leaders.choose(shards.stream().map(ShardPlacement::leader).toList(), candidates);
+    return Leaders.choose(
+        shards.stream().map(ShardPlacement::leader).toList(),
+        candidates,
+        balance::weight,
+        balance::cost);
   }
 
   private List<List<NodeId>> rehome(Placement placement) {
@@ -263,7 +281,9 @@ public final class Supervisor {
         usable.size() < ShardPlacement.COPIES
             && used.containsAll(usable)
             && used.size() <= ShardPlacement.COPIES;
-    return !awaited.isEmpty() || nowhereElse ? current : Homes.spread(current, machines(usable));
+    return !awaited.isEmpty() || nowhereElse
+        ? current
+        : Homes.spread(current, machines(usable), balance::copyWeight);
   }
 
   /** Leaves out nodes on probation, unless a commit could not do without them. */

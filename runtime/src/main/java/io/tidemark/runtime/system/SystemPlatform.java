@@ -25,6 +25,10 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   /** The process's exit status after {@link #halt}: EX_SOFTWARE. */
   public static final int HALT_STATUS = 70;
 
+  // A third and a sixth of the usual share of the CPU: enough to yield, not to starve.
+  private static final int LANE_NICENESS = 5;
+  private static final int BULK_NICENESS = 8;
+
   private static final Logger LOG = LoggerFactory.getLogger(SystemPlatform.class);
 
   /**
@@ -112,9 +116,18 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   }
 
   @Override
+  public Loop newLaneLoop(String name) {
+    return newYieldingLoop(name, LANE_NICENESS);
+  }
+
+  @Override
   public Loop newBulkLoop(String name) {
+    return newYieldingLoop(name, BULK_NICENESS);
+  }
+
+  private Loop newYieldingLoop(String name, int niceness) {
     Loop loop = newLoop(name);
-    loop.execute(Linux::lowerThreadPriority);
+    loop.execute(() -> Linux.lowerThreadPriority(niceness));
     return loop;
   }
 

@@ -17,7 +17,7 @@ import io.tidemark.types.Stamp;
 import io.tidemark.worker.DataMessage;
 import io.tidemark.worker.Tenure;
 import io.tidemark.worker.WorkerContext;
-import io.tidemark.worker.sources.Intake;
+import io.tidemark.worker.sources.Share;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -41,6 +41,7 @@ public final class EpochPipeline {
   private final int[] ledShards;
   private final List<SourcePump> pumps;
   private final WriteSequencer writes;
+  private final ShardHeat heat;
   private final Map<Long, ToWorker.Barrier> earlyBarriers = new HashMap<>();
   private final Map<Long, Inbox> inboxes = new HashMap<>();
 
@@ -61,15 +62,14 @@ public final class EpochPipeline {
     this.onSealed = onSealed;
     members = placement.memberNodes();
     ledShards = IntStream.range(0, placement.shards().size()).filter(this::leads).toArray();
+    heat = new ShardHeat(ledShards);
     int lanes = context.lanes().size();
     SourcePump.Listener listener = new SourceOutput();
     pumps =
         IntStream.range(0, lanes)
             .mapToObj(lane ->
                 new SourcePump(
-                    context,
-                    new Intake.Share(members.indexOf(context.self()), members.size(), lane, lanes),
-                    listener))
+                    context, new Share(placement.members(), context.self(), lane, lanes), listener))
             .toList();
     writes = new WriteSequencer(context.network(), requests);
     opened = placement.base().epoch();
@@ -127,7 +127,8 @@ public final class EpochPipeline {
         List.copyOf(uncommitted),
         waitingFor,
         oldestUnread,
-        writes.hasWaiting());
+        writes.hasWaiting(),
+        heat.hotShards());
   }
 
   private boolean leads(int shard) {
@@ -166,12 +167,14 @@ public final class EpochPipeline {
     }
     epoch.stage++;
 
+    Map<Integer, List<byte[]>> parcels = inbox(epoch.stamp()).take(epoch.stage);
+    heat.observe(parcels);
     StageRun run =
         new StageRun(
             context,
             epoch,
             ledShards,
-            inbox(epoch.stamp()).take(epoch.stage),
+            parcels,
             epoch.stage == 1 ? writes.take(epoch.stamp().epoch()) : null);
     Outbox outbox = new Outbox(context.network(), placement, epoch.stamp(), epoch.stage);
     epoch.lanesBusy = pumps.size();

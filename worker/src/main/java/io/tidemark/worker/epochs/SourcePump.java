@@ -7,7 +7,7 @@ import io.tidemark.protocol.EpochResult;
 import io.tidemark.types.RelationId;
 import io.tidemark.worker.Lane;
 import io.tidemark.worker.WorkerContext;
-import io.tidemark.worker.sources.Intake;
+import io.tidemark.worker.sources.Share;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -27,7 +27,7 @@ final class SourcePump {
 
   private final WorkerContext context;
   private final Lane lane;
-  private final Intake.Share share;
+  private final Share share;
   private final Listener listener;
   private @Nullable Epoch open;
   private int events;
@@ -42,7 +42,7 @@ final class SourcePump {
         Epoch epoch, Dataflow.Output output, List<EpochResult.Reading> readings, int events);
   }
 
-  SourcePump(WorkerContext context, Intake.Share share, Listener listener) {
+  SourcePump(WorkerContext context, Share share, Listener listener) {
     this.context = context;
     this.lane = context.lanes().get(share.lane());
     this.share = share;

@@ -15,7 +15,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * All that one lane reads. It outlives generations, so that a recovery seeks its readers back
@@ -32,20 +31,6 @@ public final class Intake {
   private final SortedMap<RelationId, SourceIntake> sources = new TreeMap<>();
   private long generation = -1;
   private int turns;
-
-  /**
-   * Which partitions a lane reads: they go round the members, and then round each member's lanes.
-   */
-  public record Share(int member, int members, int lane, int lanes) {
-    int[] partitions(RelationId source, int count) {
-      return IntStream.range(0, count)
-          .filter(partition -> {
-            int slot = partition + source.value();
-            return slot % members == member && slot / members % lanes == lane;
-          })
-          .toArray();
-    }
-  }
 
   public Intake(Connectors connectors, Clock clock) {
     this.connectors = connectors;
