@@ -1,0 +1,47 @@
+package io.tidemark.systemtests.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The models keep their promises, and stop keeping them when any one guard is switched off. */
+class ModelTest {
+  @ParameterizedTest
+  @CsvSource({
+    "commit,  EPOCHS=2 GENERATIONS=2",
+    "commit,  EPOCHS=1 GENERATIONS=3",
+    "rising,  EPOCHS=2",
+    "restart, TERMS=3 RECORDS=2",
+  })
+  void noInterleavingBreaksAPromise(String model, String bounds) throws IOException {
+    assertThat(Spin.brokenPromise(model, List.of(bounds.split(" ", -1)))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "commit,  WITHOUT_FSYNC,               committedEpochIsOnDisk",
+    "commit,  WITHOUT_TWO_COPIES,          committedEpochIsOnDisk",
+    "commit,  WITHOUT_STAMPED_READS,       answerIsCommittedHistory",
+    "commit,  WITHOUT_INCARNATIONS,        answerIsCommittedHistory",
+    "commit,  WITHOUT_BASE_CHECKS,         countedCopyIsRight",
+    "commit,  WITHOUT_FENCE,               answerIsCommittedHistory",
+    "commit,  WITHOUT_PREDECESSOR,         answerIsCommittedHistory",
+    "commit,  WITHOUT_LINEAGE EPOCHS=1 GENERATIONS=3, countedCopyIsRight",
+    "rising,  WITHOUT_MAJORITY,            servedEpochsRise",
+    "rising,  WITHOUT_TELLING,             servedEpochsRise",
+    "rising,  WITHOUT_ASKING,              servedEpochsRise",
+    "rising,  WITHOUT_FRESH_ROUND,         servedEpochsRise",
+    "rising,  WITHOUT_CATCHING_UP,         servedEpochsRise",
+    "restart, WITHOUT_NEWEST_LOG,          leaderHasEveryCommit",
+    "restart, WITHOUT_ALL_REPORTS,         termHasOneLeader",
+    "restart, WITHOUT_HIGHEST_TERM,        termHasOneLeader",
+    "restart, WITHOUT_SPENT_VOTE,          termHasOneLeader",
+    "restart, WITHOUT_COMMITTED_ADMISSION, termHasOneLeader",
+  })
+  void eachGuardIsNeeded(String model, String macros, String promise) throws IOException {
+    assertThat(Spin.brokenPromise(model, List.of(macros.split(" ", -1)))).contains(promise);
+  }
+}
