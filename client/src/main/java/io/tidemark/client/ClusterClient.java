@@ -243,7 +243,7 @@ public final class ClusterClient implements Cluster {
   /** Refuses a view that workers could not run, before it reaches the catalog. */
   private static void checkCompiles(Statement.Ddl ddl, Snapshot snapshot) {
     if (ddl instanceof Statement.Create create && create.relation() instanceof Relation.View view) {
-      DataflowPlan.of(snapshot.catalog().adding(view), snapshot.shardCount()).newDataflow();
+      DataflowPlan.of(snapshot.catalog().adding(view), snapshot.shardCount()).check();
     }
   }
 

@@ -2,20 +2,26 @@ package io.tidemark.dataflow;
 
 import io.tidemark.dataflow.graph.Schedule;
 import io.tidemark.dataflow.lane.Lane;
+import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;
 
 /**
- * How the views of one catalog run. It is immutable and shared by threads, and every node that
- * makes it from the same catalog gets the same stages and parcels.
+ * How the views of one catalog run. It is shared by threads, and every node that makes it from the
+ * same catalog gets the same stages and parcels.
  */
 public final class DataflowPlan {
+  private static final long SCRATCH_BYTES = Runtime.getRuntime().maxMemory() / 6;
+
   private final Catalog catalog;
   private final Schedule schedule;
   private final int shardCount;
+  private final ScratchBudget budget;
 
-  private DataflowPlan(Catalog catalog, int shardCount) {
+  DataflowPlan(Catalog catalog, int shardCount, long scratchBytes) {
+    this.budget = new ScratchBudget(scratchBytes);
     this.catalog = catalog;
     this.schedule = new Schedule(catalog);
     this.shardCount = shardCount;
@@ -27,7 +33,7 @@ public final class DataflowPlan {
    * @throws SqlException if a view's plan cannot be kept up to date
    */
   public static DataflowPlan of(Catalog catalog, int shardCount) {
-    return new DataflowPlan(catalog, shardCount);
+    return new DataflowPlan(catalog, shardCount, SCRATCH_BYTES);
   }
 
   /** Returns the number of the last stage, which is at least 1. */
@@ -40,8 +46,19 @@ public final class DataflowPlan {
     return schedule.columnsRead(source);
   }
 
+  /**
+   * Compiles the operators and expressions of the views that are building, which lanes do only once
+   * rows arrive.
+   *
+   * @throws SqlException if one of them is not supported
+   */
+  public void check() {
+    new Lane(catalog, schedule, shardCount, new ScratchBudget(0))
+        .makeAllParts(view -> catalog.get(view) instanceof Relation.View own && own.building());
+  }
+
   /** Returns a dataflow for one thread. */
   public Dataflow newDataflow() {
-    return new Lane(catalog, schedule, shardCount);
+    return new Lane(catalog, schedule, shardCount, budget);
   }
 }

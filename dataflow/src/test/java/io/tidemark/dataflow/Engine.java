@@ -87,7 +87,7 @@ final class Engine {
 
   private Engine adopt(Catalog next) {
     catalog = next;
-    DataflowPlan plan = DataflowPlan.of(catalog, shards.size());
+    DataflowPlan plan = new DataflowPlan(catalog, shards.size(), 1L << (10 + random.nextInt(20)));
     lanes = Stream.generate(plan::newDataflow).limit(LANES).toList();
     for (Relation.View view : catalog.views().toList()) {
       replayed.putIfAbsent(view.id(), 0);

@@ -144,6 +144,23 @@ class ViewsTest {
   }
 
   @Test
+  void aBurstIntoOneShardIsTakenInPassesThatKeepEachKeyTogether() {
+    Engine one =
+        new Engine(1, 1)
+            .create(Sql.source("e", "k bigint, v bigint"))
+            .create(
+                "CREATE MATERIALIZED VIEW pairs AS SELECT a.k, b.v FROM e a JOIN e b ON a.k = b.k")
+            .create(
+                "CREATE MATERIALIZED VIEW least AS SELECT DISTINCT ON (k) k, v FROM pairs ORDER BY k, v")
+            .create("CREATE MATERIALIZED VIEW total AS SELECT count(*), sum(v) FROM least")
+            .commit();
+    one.insert(
+        "e",
+        IntStream.range(0, 80_000).mapToObj(i -> i / 2 + "," + (1 + i % 2)).toArray(String[]::new));
+    assertThat(one.commit().read("total")).containsExactly("40000,40000");
+  }
+
+  @Test
   void rejectedEventsAreKeptFromTheStart() {
     engine.insert("tidemark.rejections", "sales,0,12,not JSON,oops").commit();
     assertThat(engine.read("tidemark.rejected_events")).containsExactly("sales,0,12,not JSON,oops");

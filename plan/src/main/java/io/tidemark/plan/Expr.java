@@ -2,13 +2,64 @@ package io.tidemark.plan;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.SqlType;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A typed scalar expression over the columns of one input row. All casts are explicit. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Expr {
   SqlType type();
+
+  /** Returns the expressions that this one is directly made of. */
+  default List<Expr> children() {
+    return switch (this) {
+      case ColumnRef _, Literal _, Parameter _ -> List.of();
+      case Call call -> call.arguments();
+      case Cast cast -> List.of(cast.operand());
+      case Case choice ->
+          Stream.of(choice.conditions(), choice.results(), List.of(choice.otherwise()))
+              .flatMap(List::stream)
+              .toList();
+    };
+  }
+
+  /** Returns this expression with each of its children replaced. */
+  default Expr mapChildren(UnaryOperator<Expr> change) {
+    return switch (this) {
+      case ColumnRef _, Literal _, Parameter _ -> this;
+      case Call(var function, var arguments, var type) ->
+          new Call(function, map(arguments, change), type);
+      case Cast(var operand, var type) -> new Cast(change.apply(operand), type);
+      case Case(var conditions, var results, var otherwise, var type) ->
+          new Case(map(conditions, change), map(results, change), change.apply(otherwise), type);
+    };
+  }
+
+  /** Replaces each reference to a column with the expression at its index. */
+  default Expr substitute(List<Expr> columns) {
+    return this instanceof ColumnRef column
+        ? columns.get(column.index())
+        : mapChildren(child -> child.substitute(columns));
+  }
+
+  /** Returns the operands of nested calls of {@code and} or of {@code or}, from left to right. */
+  default Stream<Expr> operands(String connective) {
+    return this instanceof Call call && call.function().equals(connective)
+        ? call.arguments().stream().flatMap(argument -> argument.operands(connective))
+        : Stream.of(this);
+  }
+
+  /** A loop rather than a stream, because recursion passes through here and needs the stack. */
+  static List<Expr> map(List<Expr> exprs, UnaryOperator<Expr> change) {
+    List<Expr> changed = new ArrayList<>(exprs.size());
+    for (Expr expr : exprs) {
+      changed.add(change.apply(expr));
+    }
+    return List.copyOf(changed);
+  }
 
   /** A column of the input. */
   record ColumnRef(int index, SqlType type) implements Expr {}

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.aggregate;
 
+import io.tidemark.dataflow.exchange.Inbox;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.plan.Rel;
@@ -7,6 +8,7 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Vector;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * GROUP BY for one run of a query, in memory. Each shard adds its rows and hands over a partial
@@ -16,7 +18,7 @@ public final class Aggregation {
   private final AggregateSpec spec;
   private final Feed feed;
   private final GroupTable table;
-  private final Records[] received = {new Records()};
+  private final Inbox inbox = new Inbox(1);
 
   public Aggregation(Rel.Aggregate aggregate) {
     spec = AggregateSpec.of(aggregate, false);
@@ -49,8 +51,10 @@ public final class Aggregation {
   }
 
   public void merge(byte[] partial) {
-    Records.split(partial, partial.length, received);
-    table.merge(received[0].keys, received[0].values);
+    inbox.open(List.of(partial));
+    Records groups = inbox.take(0);
+    table.merge(groups.keys, groups.values);
+    inbox.clear();
   }
 
   /**

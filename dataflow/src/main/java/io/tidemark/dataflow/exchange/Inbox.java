@@ -2,47 +2,74 @@ package io.tidemark.dataflow.exchange;
 
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Words;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /** The records of one stage of one shard, by channel: from parcels, and from nodes of that run. */
 public final class Inbox {
-  private final Records[] received;
-  private final Records[] direct;
+  /** A burst should not tie up its memory in every lane. */
+  private static final int MAX_KEPT_BYTES = 1 << 20;
+
+  private final Records none = new Records();
+  private final Channels received;
+  private final Channels direct;
   private byte[] data = {};
 
   public Inbox(int channelCount) {
-    received = new Records[channelCount];
-    Arrays.setAll(received, _ -> new Records());
-    direct = new Records[channelCount];
-    Arrays.setAll(direct, _ -> new Records());
+    received = new Channels(channelCount);
+    direct = new Channels(channelCount);
   }
 
-  /** Replaces the contents. */
+  /** Fills an empty inbox. */
   public void open(List<byte[]> parcels) {
+    long total = Words.SLACK;
+    for (byte[] parcel : parcels) {
+      total += parcel.length;
+    }
+    data = Scratch.atLeast(data, Math.toIntExact(total));
     int end = 0;
     for (byte[] parcel : parcels) {
-      data = Scratch.atLeast(data, Math.addExact(end, parcel.length + Words.SLACK));
       System.arraycopy(parcel, 0, data, end, parcel.length);
       end += parcel.length;
     }
     Records.split(data, end, received);
-    for (Records records : direct) {
-      records.clear();
-    }
   }
 
   /** Returns the way into a channel for records that need no parcel. */
   public Destination destination(int channel) {
-    return direct[channel]::append;
+    return (keys, values) -> direct.open(channel).append(keys, values);
+  }
+
+  public boolean isEmpty(int channel) {
+    return received.find(channel) == null && direct.find(channel) == null;
   }
 
   /** Returns all of a channel's records, once its senders are done. */
   public Records take(int channel) {
-    if (direct[channel].size() == 0) {
-      return received[channel];
+    Records fromParcels = Objects.requireNonNullElse(received.find(channel), none);
+    Records all = direct.find(channel);
+    if (all == null) {
+      return fromParcels;
     }
-    direct[channel].append(received[channel].keys, received[channel].values);
-    return direct[channel];
+    all.append(fromParcels.keys, fromParcels.values);
+    return all;
+  }
+
+  public void clear() {
+    long directBytes = 0;
+    for (Records records : direct.all()) {
+      directBytes += records.keys.used + records.values.used;
+    }
+    if (Math.max(directBytes, data.length / 2) > MAX_KEPT_BYTES) {
+      releaseMemory();
+    }
+    received.clear();
+    direct.clear();
+  }
+
+  public void releaseMemory() {
+    received.releaseMemory();
+    direct.releaseMemory();
+    data = new byte[0];
   }
 }

@@ -3,18 +3,19 @@ package io.tidemark.dataflow.exchange;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.types.BytesVector;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Collects a lane's records for one stage, and makes of them one parcel for each shard.
+ * Collects a lane's records for one stage, and makes of them parcels for the shards.
  *
  * <p>Each batch is sorted by shard and written to the end of one buffer, as a run for each shard. A
  * buffer for each shard would be more streams of writes than a processor prefetches.
  */
 public final class Outbox {
-  /** A burst should not tie up its memory in every lane for good. */
-  private static final int MAX_KEPT_BYTES = 16 << 20;
+  /** More than this moves into parcels at once, so a burst is not held twice. */
+  private static final int MAX_BUFFERED_BYTES = 1 << 20;
 
   private final int stage;
   private final int shardCount;
@@ -26,6 +27,8 @@ public final class Outbox {
   private int[] runShards = {};
   private int[] runLengths = {};
   private int runCount;
+  private final List<Dataflow.Parcel> packed = new ArrayList<>();
+  private long packedBytes;
 
   public Outbox(int stage, int shardCount) {
     this.stage = stage;
@@ -41,7 +44,11 @@ public final class Outbox {
 
   private void send(int channel, BytesVector keys, BytesVector values, int[] shards) {
     sortByShard(shards, keys.size);
-    buffer = Scratch.atLeast(buffer, Math.addExact(used, Records.room(keys, values)));
+    int room = Records.room(keys, values);
+    if (used > 0 && room > MAX_BUFFERED_BYTES - used) {
+      pack();
+    }
+    buffer = Scratch.atLeast(buffer, used + room);
     runShards = Scratch.atLeast(runShards, runCount + shardCount);
     runLengths = Scratch.atLeast(runLengths, runCount + shardCount);
     int from = 0;
@@ -75,16 +82,25 @@ public final class Outbox {
   }
 
   public long pendingBytes() {
-    return used;
+    return packedBytes + used;
   }
 
   /** Moves everything that was sent into parcels. */
   public void drainTo(List<Dataflow.Parcel> parcels) {
+    if (used > 0) {
+      pack();
+    }
+    parcels.addAll(packed);
+    packed.clear();
+    packedBytes = 0;
+  }
+
+  private void pack() {
     byte[][] contents = new byte[shardCount][];
     for (int shard = 0; shard < shardCount; shard++) {
       if (parcelBytes[shard] > 0) {
         contents[shard] = new byte[parcelBytes[shard]];
-        parcels.add(new Dataflow.Parcel(stage, shard, contents[shard]));
+        packed.add(new Dataflow.Parcel(stage, shard, contents[shard]));
       }
     }
     int at = 0;
@@ -95,9 +111,10 @@ public final class Outbox {
       parcelBytes[shard] -= runLengths[run];
       at += runLengths[run];
     }
+    packedBytes += used;
     used = 0;
     runCount = 0;
-    if (buffer.length > MAX_KEPT_BYTES) {
+    if (buffer.length > 2 * MAX_BUFFERED_BYTES) {
       buffer = new byte[0];
     }
   }

@@ -3,6 +3,7 @@ package io.tidemark.dataflow.exchange;
 import io.tidemark.dataflow.bytes.Varint;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.types.BytesVector;
+import java.util.function.IntPredicate;
 
 /**
  * Keys with their values, as they travel in parcels. A record is its channel, which names the
@@ -50,28 +51,34 @@ public final class Records {
   }
 
   /** Sorts the records in {@code data[0..end)} into their channels, as slices of that array. */
-  public static void split(byte[] data, int end, Records[] channels) {
-    for (Records channel : channels) {
-      channel.pointAt(data, end);
-    }
+  static void split(byte[] data, int end, Channels channels) {
     int at = 0;
     while (at < end) {
       int header = (int) Words.load(data, at);
       at =
           (header & SMALL_HEADER) == SMALL_HEADER
-              ? channels[(header >> 1) & MAX_SMALL].add(
-                  at + SMALL_HEADER_BYTES, (header >> 9) & MAX_SMALL, (header >> 17) & MAX_SMALL)
+              ? channels
+                  .open((header >> 1) & MAX_SMALL)
+                  .add(
+                      at + SMALL_HEADER_BYTES,
+                      (header >> 9) & MAX_SMALL,
+                      (header >> 17) & MAX_SMALL)
               : splitLarge(data, at, channels);
+    }
+    for (Records channel : channels.all()) {
+      channel.pointAt(data, end);
     }
   }
 
-  private static int splitLarge(byte[] data, int start, Records[] channels) {
+  private static int splitLarge(byte[] data, int start, Channels channels) {
     int keyLengthAt = start + Varint.length(data, start);
     int valueLengthAt = keyLengthAt + Varint.length(data, keyLengthAt);
-    return channels[intAt(data, start)].add(
-        valueLengthAt + Varint.length(data, valueLengthAt),
-        intAt(data, keyLengthAt),
-        intAt(data, valueLengthAt));
+    return channels
+        .open(intAt(data, start))
+        .add(
+            valueLengthAt + Varint.length(data, valueLengthAt),
+            intAt(data, keyLengthAt),
+            intAt(data, valueLengthAt));
   }
 
   private static int intAt(byte[] data, int at) {
@@ -80,6 +87,18 @@ public final class Records {
 
   public int size() {
     return keys.size;
+  }
+
+  /** Returns a copy of some records. */
+  public Records where(IntPredicate chosen) {
+    Records copy = new Records();
+    for (int row = 0; row < size(); row++) {
+      if (chosen.test(row)) {
+        copy.keys.addFrom(keys, row);
+        copy.values.addFrom(values, row);
+      }
+    }
+    return copy;
   }
 
   void clear() {
@@ -98,7 +117,6 @@ public final class Records {
   }
 
   private void pointAt(byte[] data, int end) {
-    clear();
     keys.data = data;
     values.data = data;
     keys.used = end;

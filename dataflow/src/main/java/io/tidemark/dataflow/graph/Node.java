@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.graph;
 
+import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.TableId;
@@ -8,6 +9,11 @@ import java.util.List;
 /** An operator with state. Its tables belong to its view and are told apart by their parts. */
 public sealed interface Node {
   List<Input> inputs();
+
+  /** Returns whether the node may have work in a shard for which no rows came. */
+  default boolean runsWithoutInput(int shard) {
+    return false;
+  }
 
   /** A node with one input. */
   sealed interface Unary extends Node {
@@ -23,7 +29,12 @@ public sealed interface Node {
 
   /** GROUP BY. Its table has each group's key and state. */
   record Grouping(Input input, AggregateSpec spec, TableId table, int firstSidePart)
-      implements Unary {}
+      implements Unary {
+    @Override
+    public boolean runsWithoutInput(int shard) {
+      return spec.keys().isEmpty() && shard == Dataflow.SINGLETON_SHARD;
+    }
+  }
 
   /** A join, with a table for each input. */
   record Joining(List<Input> inputs, Rel.Join join, List<TableId> tables) implements Node {}

@@ -11,7 +11,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The stage in which each node of a catalog's views runs, and the channel of each of its inputs.
@@ -45,11 +48,19 @@ public final class Schedule {
 
   private final List<Task> tasks = new ArrayList<>();
   private final Map<RelationId, List<Task>> tasksByView = new HashMap<>();
+  private final List<Route> routes = new ArrayList<>();
+  private final Map<Integer, List<Route>> routesByProducer = new HashMap<>();
+  private final Map<Edge.Origin, List<Route>> routesByOrigin = new HashMap<>();
+  private final NavigableMap<Integer, List<Task>> tasksByStage;
   private int channelCount;
 
   public Schedule(Catalog catalog) {
     ViewGraphs graphs = new ViewGraphs(catalog);
     catalog.views().map(graphs::of).forEach(this::add);
+    tasks.forEach(this::addRoutes);
+    tasksByStage =
+        tasks.stream()
+            .collect(Collectors.groupingBy(Task::stage, TreeMap::new, Collectors.toList()));
   }
 
   private void add(ViewGraph graph) {
@@ -69,9 +80,42 @@ public final class Schedule {
     tasks.addAll(own);
   }
 
+  private void addRoutes(Task task) {
+    int channel = task.firstChannel();
+    for (Input input : task.node().inputs()) {
+      for (Edge edge : input.edges()) {
+        boolean direct = canStay(edge, input) && stageOf(task.view(), edge) == task.stage();
+        Route route = new Route(routes.size(), task, input, edge, channel, direct);
+        routes.add(route);
+        producer(task.view(), edge)
+            .map(from -> routesByProducer.computeIfAbsent(from.number(), _ -> new ArrayList<>()))
+            .orElseGet(() -> routesByOrigin.computeIfAbsent(edge.origin(), _ -> new ArrayList<>()))
+            .add(route);
+      }
+      channel++;
+    }
+  }
+
   /** Returns all nodes, each after those that it reads. */
   public List<Task> tasks() {
     return Collections.unmodifiableList(tasks);
+  }
+
+  public List<Task> tasksIn(int stage) {
+    return tasksByStage.getOrDefault(stage, List.of());
+  }
+
+  public List<Route> routes() {
+    return Collections.unmodifiableList(routes);
+  }
+
+  public List<Route> routesFrom(Task producer) {
+    return routesByProducer.getOrDefault(producer.number(), List.of());
+  }
+
+  /** Returns the routes from an origin whose rows no node makes. */
+  public List<Route> routesFrom(Edge.Origin origin) {
+    return routesByOrigin.getOrDefault(origin, List.of());
   }
 
   public int channelCount() {
@@ -79,23 +123,15 @@ public final class Schedule {
   }
 
   public int lastStage() {
-    return tasks.stream().mapToInt(Task::stage).max().orElse(FIRST_SHARD_STAGE);
+    return tasksByStage.isEmpty() ? FIRST_SHARD_STAGE : tasksByStage.lastKey();
   }
 
   /** Returns the columns of a source that some view reads. */
   public BitSet columnsRead(RelationId source) {
     BitSet read = new BitSet();
-    tasks.stream()
-        .flatMap(task -> task.node().inputs().stream())
-        .flatMap(input -> input.edges().stream())
-        .filter(edge -> edge.origin().equals(new Edge.Events(source)))
-        .forEach(edge -> read.or(edge.pipeline().columnsRead()));
+    routesFrom(new Edge.Events(source))
+        .forEach(route -> read.or(route.edge().pipeline().columnsRead()));
     return read;
-  }
-
-  /** Returns whether an edge's rows reach their node within one run of a stage, with no parcel. */
-  public boolean isDirect(Task task, Input input, Edge edge) {
-    return canStay(edge, input) && stageOf(task.view(), edge) == task.stage();
   }
 
   /** Returns the node whose rows an edge of a view carries, if a node makes them. */

@@ -149,8 +149,12 @@ final class ViewCompiler {
 
   private Edge ranking(Rel.TopN topN) {
     Input input = new Input(candidates(topN), new Placement.ByColumns(topN.partition()));
+    boolean sifted =
+        input.edges().size() == 1
+            && input.edges().getFirst().origin() instanceof Edge.Upstream(int node)
+            && nodes.get(node) instanceof Node.Sifting;
     return add(
-        new Node.Ranking(input, topN, newTable(true)),
+        new Node.Ranking(input, topN, newTable(!sifted)),
         topN.types(),
         new Traits(input.placement(), input.traits().uniqueKey(), true));
   }

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.join;
 
+import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
@@ -11,8 +12,8 @@ final class JoinOutput {
   static final int BATCH_ROWS = 1024;
 
   private final Vector[] columns;
-  private final int[] rows = new int[BATCH_ROWS];
-  private final long[] weights = new long[BATCH_ROWS];
+  private int[] rows = {};
+  private long[] weights = {};
   private int waiting;
   private Consumer<Batch> consumer = _ -> {};
 
@@ -30,6 +31,7 @@ final class JoinOutput {
       consumer.accept(pairs);
       return;
     }
+    weights = Scratch.atLeast(weights, count);
     for (int i = 0; i < count; i++) {
       weights[i] = pairs.weight(selected[i]);
     }
@@ -39,6 +41,8 @@ final class JoinOutput {
   /** Queues a row without a partner. {@link #flushAlone} must follow before any other output. */
   void addAlone(Side side, Vector[] from, int row, long weight) {
     if (weight != 0) {
+      rows = Scratch.atLeast(rows, waiting + 1);
+      weights = Scratch.atLeast(weights, waiting + 1);
       rows[waiting] = row;
       weights[waiting++] = weight;
       if (waiting == BATCH_ROWS) {

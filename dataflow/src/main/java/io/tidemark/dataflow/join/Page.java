@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.join;
 
+import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.types.BytesVector;
 import java.util.function.Consumer;
 
@@ -11,11 +12,11 @@ final class Page {
   final BytesVector rows = new BytesVector();
 
   /** For each row, the number of its key among those that were asked for. */
-  final int[] keys = new int[CAPACITY];
+  int[] keys = {};
 
-  final long[] counts = new long[CAPACITY];
-  final long[] storedMatches = new long[CAPACITY];
-  final long[] matches = new long[CAPACITY];
+  long[] counts = {};
+  long[] storedMatches = {};
+  long[] matches = {};
 
   int size() {
     return rows.size;
@@ -23,6 +24,12 @@ final class Page {
 
   /** Sets all but the string of a row. */
   void describe(int row, int key, long count, long matchCount) {
+    if (row == keys.length) {
+      keys = Scratch.atLeast(keys, row + 1);
+      counts = Scratch.atLeast(counts, row + 1);
+      storedMatches = Scratch.atLeast(storedMatches, row + 1);
+      matches = Scratch.atLeast(matches, row + 1);
+    }
     keys[row] = key;
     counts[row] = count;
     storedMatches[row] = matchCount;

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.join;
 
+import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.expression.Condition;
 import io.tidemark.plan.Rel;
 import io.tidemark.types.Batch;
@@ -11,17 +12,17 @@ import org.jspecify.annotations.Nullable;
 /** Pairs one side's changes with a page of the other's rows, and counts the matches of both. */
 final class Pairing {
   private static final int CAPACITY = JoinOutput.BATCH_ROWS;
+  private static final int[] ALL_PAIRS = IntStream.range(0, CAPACITY).toArray();
 
   private final @Nullable Condition condition;
   private final boolean emitsPairs;
   private final JoinOutput output;
   private final JoinOperator.FailedPairs failures;
   private final Vector[] columns;
-  private final int[] changeOf = new int[CAPACITY];
-  private final int[] inputRowOf = new int[CAPACITY];
-  private final int[] pageRowOf = new int[CAPACITY];
-  private final long[] weights = new long[CAPACITY];
-  private final int[] allPairs = IntStream.range(0, CAPACITY).toArray();
+  private int[] changeOf = {};
+  private int[] inputRowOf = {};
+  private int[] pageRowOf = {};
+  private long[] weights = {};
 
   Pairing(Rel.Join join, JoinOutput output, JoinOperator.FailedPairs failures) {
     this.condition = join.condition() == null ? null : Condition.tolerant(join.condition());
@@ -35,6 +36,7 @@ final class Pairing {
 
   void match(Side side, Batch input, Side other, Page page, Vector[] pageColumns) {
     Changes changes = side.changes;
+    reserve((int) Math.min(CAPACITY, (long) changes.size() * page.size()));
     int row = 0;
     int change = changes.first[page.keys[0]];
     while (row < page.size()) {
@@ -57,6 +59,13 @@ final class Pairing {
     }
   }
 
+  private void reserve(int pairs) {
+    changeOf = Scratch.atLeast(changeOf, pairs);
+    inputRowOf = Scratch.atLeast(inputRowOf, pairs);
+    pageRowOf = Scratch.atLeast(pageRowOf, pairs);
+    weights = Scratch.atLeast(weights, pairs);
+  }
+
   private void gather(Side side, Vector[] from, int[] rows, int count) {
     for (int i = 0; i < side.width; i++) {
       columns[side.firstColumn + i].clear();
@@ -66,7 +75,7 @@ final class Pairing {
 
   private void accept(Batch pairs, Side side, Side other, Page page) {
     int count = pairs.size();
-    int[] matched = allPairs;
+    int[] matched = ALL_PAIRS;
     if (condition != null) {
       count = condition.select(pairs);
       matched = condition.rows();

@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -10,28 +11,28 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** The edges that start at one origin, and which of them are listening just now. */
+/** The routes that start at one origin, and which of them are listening just now. */
 final class Audience {
-  private final List<Sender> all = new ArrayList<>();
-  private final List<Sender> listening = new ArrayList<>();
+  private final Wiring wiring;
+  private final List<Route> listening = new ArrayList<>();
 
-  void add(Sender sender) {
-    all.add(sender);
+  Audience(Wiring wiring) {
+    this.wiring = wiring;
   }
 
-  /** Lets only the edges of some views listen, and returns whether there are any. */
-  boolean tuneIn(Predicate<RelationId> views) {
+  /** Lets only the routes of some views listen, and returns whether there are any. */
+  boolean tuneIn(List<Route> routes, Predicate<RelationId> views) {
     listening.clear();
-    for (Sender sender : all) {
-      if (views.test(sender.view())) {
-        listening.add(sender);
+    for (Route route : routes) {
+      if (views.test(route.view())) {
+        listening.add(route);
       }
     }
     return isListening();
   }
 
-  boolean tuneIn(Dataflow.Backfill backfill, int shard, Dataflow.Phase phase) {
-    return tuneIn(view -> backfill.phase(view, shard) == phase);
+  boolean tuneIn(List<Route> routes, Dataflow.Backfill backfill, int shard, Dataflow.Phase phase) {
+    return tuneIn(routes, view -> backfill.phase(view, shard) == phase);
   }
 
   boolean isListening() {
@@ -40,7 +41,10 @@ final class Audience {
 
   void publish(Batch rows) {
     if (rows.size() > 0) {
-      listening.forEach(sender -> sender.accept(rows));
+      for (Route route : listening) {
+        wiring.sender(route, rows.size()).accept(rows);
+        wiring.settle();
+      }
     }
   }
 
@@ -50,7 +54,7 @@ final class Audience {
     publishFailures(reader, 1);
   }
 
-  /** Takes back the stored rows of an aggregate. */
+  /** Takes back stored rows that each occur once. */
   void retract(RowReader reader, BytesVector keys, BytesVector values) {
     Batch rows = reader.read(keys, values);
     long[] weights = new long[rows.size()];
@@ -61,7 +65,7 @@ final class Audience {
 
   private void publishFailures(RowReader reader, long weight) {
     for (RowReader.FailedRow row : reader.failures()) {
-      listening.forEach(sender -> sender.acceptFailed(row, weight));
+      listening.forEach(route -> wiring.sender(route, 1).acceptFailed(row, weight));
     }
   }
 }

@@ -54,6 +54,10 @@ final class Combiner {
     table.setCombining(fillsToBypass == 0);
   }
 
+  int size() {
+    return table.size();
+  }
+
   long pendingBytes() {
     return (long) TYPICAL_RECORD_BYTES * table.size();
   }

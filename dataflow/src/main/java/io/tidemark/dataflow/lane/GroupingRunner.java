@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.aggregate.GroupTable;
 import io.tidemark.dataflow.bytes.Slices;
 import io.tidemark.dataflow.exchange.Records;
@@ -28,7 +27,7 @@ final class GroupingRunner implements NodeRunner {
   public void run(int shard, List<Records> inputs, ShardWriter state, Audience audience) {
     Records records = inputs.getFirst();
     table.merge(records.keys, records.values);
-    if (node.spec().keys().isEmpty() && shard == Dataflow.SINGLETON_SHARD) {
+    if (node.runsWithoutInput(shard)) {
       table.addEmptyKey();
     }
     if (table.size() == 0) {

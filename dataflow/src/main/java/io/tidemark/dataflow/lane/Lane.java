@@ -1,10 +1,14 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.Dataflow;
-import io.tidemark.dataflow.exchange.Outbox;
+import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.graph.Schedule;
 import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
@@ -20,12 +24,27 @@ public final class Lane implements Dataflow {
 
   private final Catalog catalog;
   private final Schedule schedule;
+  private final int shardCount;
   private final Wiring wiring;
+  private final Audience audience;
 
-  public Lane(Catalog catalog, Schedule schedule, int shardCount) {
+  public Lane(Catalog catalog, Schedule schedule, int shardCount, ScratchBudget budget) {
     this.catalog = catalog;
     this.schedule = schedule;
-    wiring = new Wiring(schedule, shardCount);
+    this.shardCount = shardCount;
+    wiring = new Wiring(schedule, shardCount, budget);
+    audience = new Audience(wiring);
+  }
+
+  /** Makes each part that some views could need, which fails if it is not supported. */
+  public void makeAllParts(Predicate<RelationId> views) {
+    for (Route route : schedule.routes()) {
+      if (views.test(route.view())) {
+        wiring.runner(route.task(), 0);
+        wiring.sender(route, 0);
+        wiring.settle();
+      }
+    }
   }
 
   @Override
@@ -40,18 +59,15 @@ public final class Lane implements Dataflow {
 
   @Override
   public void ingest(RelationId source, Batch events, Predicate<RelationId> views) {
-    Audience audience = wiring.sources.get(source);
-    if (audience != null && audience.tuneIn(views)) {
-      audience.publish(events);
-    }
+    audience.tuneIn(schedule.routesFrom(new Edge.Events(source)), views);
+    audience.publish(events);
   }
 
   @Override
   public void tableChanged(RelationId table, Batch changes, Backfill backfill) {
-    Audience audience = wiring.tables.get(table);
-    if (audience != null && audience.tuneIn(backfill, SINGLETON_SHARD, Phase.LIVE)) {
-      audience.publish(changes);
-    }
+    List<Route> routes = schedule.routesFrom(new Edge.Stored(table));
+    audience.tuneIn(routes, backfill, SINGLETON_SHARD, Phase.LIVE);
+    audience.publish(changes);
   }
 
   @Override
@@ -61,35 +77,69 @@ public final class Lane implements Dataflow {
     if (stage == Schedule.FIRST_SHARD_STAGE && shard == SINGLETON_SHARD) {
       loadTablesAndConstants(state, epoch.backfill());
     }
-    for (Station station : wiring.stations) {
-      if (station.task.stage() == stage) {
-        station.run(shard, wiring.inbox, state, epoch.backfill());
+    for (Schedule.Task task : schedule.tasksIn(stage)) {
+      wiring.drainDirectCombiner(task);
+      if (hasRecords(task) || task.node().runsWithoutInput(shard)) {
+        run(task, shard, state, epoch);
+      }
+      if (task.isStored()
+          && audience.tuneIn(schedule.routesFrom(task), epoch.backfill(), shard, Phase.LOADING)) {
+        NodeRunners.rowsOf(task).load(state, audience);
       }
     }
+    wiring.inbox.clear();
+  }
+
+  private boolean hasRecords(Schedule.Task task) {
+    for (int input = 0; input < task.node().inputs().size(); input++) {
+      if (!wiring.inbox.isEmpty(task.firstChannel() + input)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void run(Schedule.Task task, int shard, ShardWriter state, EpochContext epoch) {
+    List<Records> inputs = new ArrayList<>();
+    for (int input = 0; input < task.node().inputs().size(); input++) {
+      inputs.add(wiring.inbox.take(task.firstChannel() + input));
+    }
+    if (task.isStored()) {
+      audience.tuneIn(schedule.routesFrom(task), epoch.backfill(), shard, Phase.LIVE);
+    } else {
+      audience.tuneIn(schedule.routesFrom(task), _ -> true);
+    }
+    Passes.forEach(
+        task.node(),
+        inputs,
+        shardCount,
+        pass -> wiring.runner(task, Passes.recordCount(pass)).run(shard, pass, state, audience));
+    wiring.settle();
   }
 
   private void loadTablesAndConstants(ShardWriter state, Backfill backfill) {
-    wiring.tables.forEach((table, audience) -> {
-      if (audience.tuneIn(backfill, SINGLETON_SHARD, Phase.LOADING)) {
-        StoredRows.of(StoredLayout.of(catalog, table)).load(state, audience);
+    for (Relation relation : catalog.userRelations()) {
+      if (relation instanceof Relation.Table table
+          && loadsFrom(new Edge.Stored(table.id()), backfill)) {
+        StoredRows.of(StoredLayout.of(table)).load(state, audience);
       }
-    });
-    if (wiring.constants.tuneIn(backfill, SINGLETON_SHARD, Phase.LOADING)) {
-      wiring.constants.publish(ONE_EMPTY_ROW);
     }
+    if (loadsFrom(new Edge.Once(), backfill)) {
+      audience.publish(ONE_EMPTY_ROW);
+    }
+  }
+
+  private boolean loadsFrom(Edge.Origin origin, Backfill backfill) {
+    return audience.tuneIn(schedule.routesFrom(origin), backfill, SINGLETON_SHARD, Phase.LOADING);
   }
 
   @Override
   public long pendingBytes() {
-    return wiring.combiners.stream().mapToLong(Combiner::pendingBytes).sum()
-        + wiring.outboxes.stream().mapToLong(Outbox::pendingBytes).sum();
+    return wiring.pendingBytes();
   }
 
   @Override
   public Output flush() {
-    wiring.combiners.forEach(Combiner::drain);
-    List<Parcel> parcels = new ArrayList<>();
-    wiring.outboxes.forEach(outbox -> outbox.drainTo(parcels));
-    return new Output(parcels, wiring.errors.drain());
+    return wiring.flush();
   }
 }

@@ -12,6 +12,7 @@ import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.topn.CandidateFilter;
+import io.tidemark.dataflow.topn.CandidateMerge;
 import io.tidemark.dataflow.topn.TopNOperator;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
@@ -28,7 +29,11 @@ record NodeRunners(Schedule schedule, ErrorLog errors) {
           new OperatorRunner(
               node, new CandidateFilter(node.topN(), node.table(), rescan(task, node)));
       case Node.Ranking node ->
-          new OperatorRunner(node, new TopNOperator(node.topN(), node.table()));
+          new OperatorRunner(
+              node,
+              node.table().ordered()
+                  ? new TopNOperator(node.topN(), node.table())
+                  : new CandidateMerge(node.topN(), node.table()));
     };
   }
 

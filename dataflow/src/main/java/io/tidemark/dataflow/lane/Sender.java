@@ -22,11 +22,6 @@ abstract sealed class Sender permits RowSender, GroupSender {
     runner = new PipelineRunner(pipeline);
   }
 
-  /** Returns the view that the edge belongs to. */
-  final RelationId view() {
-    return view;
-  }
-
   abstract void accept(Batch rows);
 
   /** Takes a row that has an error in place of its values. The view cannot be right without it. */

@@ -1,110 +1,132 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.exchange.Destination;
 import io.tidemark.dataflow.exchange.Inbox;
 import io.tidemark.dataflow.exchange.Outbox;
 import io.tidemark.dataflow.exchange.Partitioner;
-import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Input;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.graph.Placement;
+import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.graph.Schedule;
-import io.tidemark.types.RelationId;
+import io.tidemark.dataflow.scratch.Rack;
+import io.tidemark.dataflow.scratch.ScratchBudget;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 
-/** The parts of one lane, connected as a schedule says. */
+/** The parts of one lane, which are made as rows reach them and connected as a schedule says. */
 final class Wiring {
+  /** Nothing shrinks by itself, so after this many flushes all parts start small again. */
+  private static final int FLUSHES_PER_LIFE = 256;
+
   final Inbox inbox;
-  final List<Outbox> outboxes;
-  final ErrorLog errors = new ErrorLog();
-  final List<Station> stations = new ArrayList<>();
-
-  /** The combiners whose groups go into parcels. */
-  final List<Combiner> combiners = new ArrayList<>();
-
-  final SortedMap<RelationId, Audience> sources = new TreeMap<>();
-  final SortedMap<RelationId, Audience> tables = new TreeMap<>();
-  final Audience constants = new Audience();
-
+  private final ErrorLog errors = new ErrorLog();
   private final Schedule schedule;
   private final int shardCount;
+  private final SortedMap<Integer, Outbox> outboxesByStage = new TreeMap<>();
+  private final Rack<NodeRunner> runners;
+  private final Rack<Sender> senders;
 
-  Wiring(Schedule schedule, int shardCount) {
+  /** By task: the combiners whose groups go into parcels, and those whose groups stay. */
+  private final Rack<Combiner> sendingCombiners;
+
+  private final Rack<Combiner> directCombiners;
+  private final List<Rack<?>> racks;
+  private int flushes;
+
+  Wiring(Schedule schedule, int shardCount, ScratchBudget budget) {
     this.schedule = schedule;
     this.shardCount = shardCount;
     inbox = new Inbox(schedule.channelCount());
-    outboxes =
-        IntStream.rangeClosed(Schedule.FIRST_SHARD_STAGE, schedule.lastStage())
-            .mapToObj(stage -> new Outbox(stage, shardCount))
-            .toList();
-    NodeRunners runners = new NodeRunners(schedule, errors);
-    for (Schedule.Task task : schedule.tasks()) {
-      Station station = new Station(task, runners.of(task));
-      stations.add(station);
-      for (int input = 0; input < task.node().inputs().size(); input++) {
-        connect(station, input, true);
-        connect(station, input, false);
-      }
+    List<Schedule.Task> tasks = schedule.tasks();
+    NodeRunners makers = new NodeRunners(schedule, errors);
+    runners = new Rack<>(budget, tasks.size(), task -> makers.of(tasks.get(task)), _ -> {});
+    senders = new Rack<>(budget, schedule.routes().size(), this::newSender, _ -> {});
+    sendingCombiners =
+        new Rack<>(budget, tasks.size(), task -> newCombiner(task, false), Combiner::drain);
+    directCombiners =
+        new Rack<>(budget, tasks.size(), task -> newCombiner(task, true), Combiner::drain);
+    racks = List.of(runners, senders, sendingCombiners, directCombiners);
+  }
+
+  NodeRunner runner(Schedule.Task task, int rows) {
+    return runners.take(task.number(), rows);
+  }
+
+  Sender sender(Route route, int rows) {
+    return senders.take(route.number(), rows);
+  }
+
+  /** Brings to the inbox what earlier nodes of the same run have combined for a task. */
+  void drainDirectCombiner(Schedule.Task task) {
+    Combiner combiner = directCombiners.find(task.number());
+    if (combiner != null) {
+      combiner.drain();
     }
   }
 
-  /** Connects those edges of an input that are direct, or the others. */
-  private void connect(Station station, int inputIndex, boolean direct) {
-    Schedule.Task task = station.task;
-    Input input = task.node().inputs().get(inputIndex);
-    List<Edge> edges =
-        input.edges().stream().filter(e -> schedule.isDirect(task, input, e) == direct).toList();
-    if (edges.isEmpty()) {
-      return;
+  /** Lets go of the parts that the budget does not cover. */
+  void settle() {
+    racks.forEach(Rack::settle);
+  }
+
+  long pendingBytes() {
+    return sendingCombiners.tools().mapToLong(Combiner::pendingBytes).sum()
+        + outboxesByStage.values().stream().mapToLong(Outbox::pendingBytes).sum();
+  }
+
+  Dataflow.Output flush() {
+    sendingCombiners.tools().forEach(Combiner::drain);
+    List<Dataflow.Parcel> parcels = new ArrayList<>();
+    outboxesByStage.values().forEach(outbox -> outbox.drainTo(parcels));
+    if (++flushes % FLUSHES_PER_LIFE == 0) {
+      racks.forEach(Rack::clear);
+      outboxesByStage.clear();
+      inbox.releaseMemory();
     }
-    int channel = task.firstChannel() + inputIndex;
-    Destination destination =
-        direct
-            ? inbox.destination(channel)
-            : outboxes
-                .get(task.stage() - Schedule.FIRST_SHARD_STAGE)
-                .destination(channel, partitioner(task.node(), input));
-    Function<Edge, Sender> senders =
-        edge -> new RowSender(task.view(), edge, input, destination, errors);
-    if (task.node() instanceof Node.Grouping grouping) {
-      Combiner combiner = new Combiner(grouping.spec(), destination);
-      if (direct) {
-        station.drainBeforeRuns(combiner);
-      } else {
-        combiners.add(combiner);
-      }
-      senders = edge -> new GroupSender(task.view(), edge, grouping.spec(), combiner, errors);
+    return new Dataflow.Output(parcels, errors.drain());
+  }
+
+  private Sender newSender(int number) {
+    Route route = schedule.routes().get(number);
+    if (route.task().node() instanceof Node.Grouping grouping) {
+      Rack<Combiner> combiners = route.direct() ? directCombiners : sendingCombiners;
+      return new GroupSender(
+          route, grouping.spec(), rows -> combiners.take(route.task().number(), rows), errors);
     }
-    for (Edge edge : edges) {
-      audienceOf(task, edge).add(senders.apply(edge));
-    }
+    return new RowSender(
+        route, destination(route.task(), route.input(), route.channel(), route.direct()), errors);
+  }
+
+  private Combiner newCombiner(int number, boolean direct) {
+    Schedule.Task task = schedule.tasks().get(number);
+    Node.Grouping node = (Node.Grouping) task.node();
+    return new Combiner(node.spec(), destination(task, node.input(), task.firstChannel(), direct));
+  }
+
+  private Destination destination(Schedule.Task task, Input input, int channel, boolean direct) {
+    return direct
+        ? inbox.destination(channel)
+        : outboxesByStage
+            .computeIfAbsent(task.stage(), stage -> new Outbox(stage, shardCount))
+            .destination(channel, partitioner(task.node(), input));
   }
 
   private Partitioner partitioner(Node node, Input input) {
-    List<Integer> columns = input.placement().shardColumns();
     if (node instanceof Node.Grouping grouping) {
-      return Partitioner.of(grouping.spec().keyTypes(), columns.size(), shardCount);
+      int length = input.placement().shardColumns().size();
+      return Partitioner.of(grouping.spec().keyTypes(), length, shardCount);
     }
     return input.placement() instanceof Placement.Scattered
         ? Partitioner.byWholeKey(shardCount)
-        : Partitioner.byPrefix(columns.stream().map(input.types()::get).toList(), shardCount);
+        : byShardColumns(input, shardCount);
   }
 
-  private Audience audienceOf(Schedule.Task task, Edge edge) {
-    Optional<Schedule.Task> producer = schedule.producer(task.view(), edge);
-    if (producer.isPresent()) {
-      return stations.get(producer.get().number()).audience;
-    }
-    return switch (edge.origin()) {
-      case Edge.Events(RelationId source) -> sources.computeIfAbsent(source, _ -> new Audience());
-      case Edge.Stored(RelationId table) -> tables.computeIfAbsent(table, _ -> new Audience());
-      default -> constants;
-    };
+  static Partitioner byShardColumns(Input input, int shardCount) {
+    return Partitioner.byPrefix(
+        input.placement().shardColumns().stream().map(input.types()::get).toList(), shardCount);
   }
 }

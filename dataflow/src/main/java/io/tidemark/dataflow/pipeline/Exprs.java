@@ -39,40 +39,15 @@ public final class Exprs {
   }
 
   /** Replaces each column with the expression at its index. */
-  static Expr substitute(Expr expr, List<Expr> columns) {
-    return switch (expr) {
-      case Expr.ColumnRef column -> columns.get(column.index());
-      case Expr.Literal _, Expr.Parameter _ -> expr;
-      case Expr.Cast cast -> new Expr.Cast(substitute(cast.operand(), columns), cast.type());
-      case Expr.Call call ->
-          new Expr.Call(call.function(), substitute(call.arguments(), columns), call.type());
-      case Expr.Case choice ->
-          new Expr.Case(
-              substitute(choice.conditions(), columns),
-              substitute(choice.results(), columns),
-              substitute(choice.otherwise(), columns),
-              choice.type());
-    };
-  }
-
   public static List<Expr> substitute(List<Expr> exprs, List<Expr> columns) {
-    return exprs.stream().map(expr -> substitute(expr, columns)).toList();
+    return Expr.map(exprs, expr -> expr.substitute(columns));
   }
 
   /** Returns every node of the trees, as often as it occurs. */
   static List<Expr> nodes(List<Expr> exprs) {
     List<Expr> found = new ArrayList<>(exprs);
     for (int next = 0; next < found.size(); next++) {
-      switch (found.get(next)) {
-        case Expr.ColumnRef _, Expr.Literal _, Expr.Parameter _ -> {}
-        case Expr.Cast cast -> found.add(cast.operand());
-        case Expr.Call call -> found.addAll(call.arguments());
-        case Expr.Case choice -> {
-          found.addAll(choice.conditions());
-          found.addAll(choice.results());
-          found.add(choice.otherwise());
-        }
-      }
+      found.addAll(found.get(next).children());
     }
     return found;
   }

@@ -18,8 +18,8 @@ final class Tally {
 
   private final KeyTable strings = new KeyTable();
   private long[] weights = {};
-  private final int[] batchRows = new int[BATCH_ROWS];
-  private final long[] batchWeights = new long[BATCH_ROWS];
+  private int[] batchRows = {};
+  private long[] batchWeights = {};
 
   /** Turns some of the strings into columns. */
   interface Decoder {
@@ -67,6 +67,8 @@ final class Tally {
 
   /** Sends the rows whose weight is not zero, in bounded batches. */
   void emit(Decoder decoder, Consumer<Batch> output) {
+    batchRows = Scratch.atLeast(batchRows, Math.min(size(), BATCH_ROWS));
+    batchWeights = Scratch.atLeast(batchWeights, Math.min(size(), BATCH_ROWS));
     int number = 0;
     while (number < size()) {
       int count = 0;

@@ -30,13 +30,6 @@ public final class Expressions {
     return leaves(Stream.of(expr), Expr.ColumnRef.class).findAny().isEmpty();
   }
 
-  /** Returns the operands of nested calls of {@code and} or of {@code or}, from left to right. */
-  public static Stream<Expr> operands(String connective, Expr expr) {
-    return expr instanceof Expr.Call call && call.function().equals(connective)
-        ? call.arguments().stream().flatMap(argument -> operands(connective, argument))
-        : Stream.of(expr);
-  }
-
   /** Returns the rows for which all conditions hold. */
   public static Rel filtered(Rel input, List<Expr> conditions) {
     return switch (conditions.size()) {
@@ -53,25 +46,11 @@ public final class Expressions {
         .toList();
   }
 
-  /** Replaces each reference to a column with the expression at its index. */
-  public static Expr substitute(Expr expr, List<Expr> columns) {
-    return mapLeaves(
-        expr, leaf -> leaf instanceof Expr.ColumnRef column ? columns.get(column.index()) : leaf);
-  }
-
   /** Replaces the nodes that have no operands. */
   static Expr mapLeaves(Expr expr, UnaryOperator<Expr> change) {
-    UnaryOperator<List<Expr>> each =
-        list -> list.stream().map(item -> mapLeaves(item, change)).toList();
-    return switch (expr) {
-      case Expr.Call call when !call.arguments().isEmpty() ->
-          new Expr.Call(call.function(), each.apply(call.arguments()), call.type());
-      case Expr.ColumnRef _, Expr.Literal _, Expr.Parameter _, Expr.Call _ -> change.apply(expr);
-      case Expr.Cast cast -> new Expr.Cast(mapLeaves(cast.operand(), change), cast.type());
-      case Expr.Case(List<Expr> conditions, List<Expr> results, Expr otherwise, SqlType type) ->
-          new Expr.Case(
-              each.apply(conditions), each.apply(results), mapLeaves(otherwise, change), type);
-    };
+    return expr.children().isEmpty()
+        ? change.apply(expr)
+        : expr.mapChildren(child -> mapLeaves(child, change));
   }
 
   private static <T extends Expr> Stream<T> leaves(Stream<Expr> expressions, Class<T> kind) {

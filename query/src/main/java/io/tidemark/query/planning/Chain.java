@@ -24,7 +24,7 @@ record Chain(Rel top, Rel.Scan scan, StoredLayout layout) {
   List<Expr> storedConditions() {
     for (Rel rel = top; rel instanceof Rel.Unary unary; rel = unary.input()) {
       if (unary instanceof Rel.Filter(Rel.Scan _, Expr condition)) {
-        return Expressions.operands("and", condition).toList();
+        return condition.operands("and").toList();
       }
     }
     return List.of();
@@ -40,7 +40,7 @@ record Chain(Rel top, Rel.Scan scan, StoredLayout layout) {
     Expr expr = new Expr.ColumnRef(column, top.types().get(column));
     for (Rel rel = top; rel instanceof Rel.Unary unary; rel = unary.input()) {
       if (unary instanceof Rel.Project project) {
-        expr = Expressions.substitute(expr, project.expressions());
+        expr = expr.substitute(project.expressions());
       }
     }
     return expr;

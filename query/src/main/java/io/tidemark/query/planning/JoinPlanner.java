@@ -111,7 +111,7 @@ final class JoinPlanner {
         join.rightKeys(),
         join.leftKeys(),
         join.nullsMatch(),
-        condition == null ? null : Expressions.substitute(condition, columnsInMirror(join)));
+        condition == null ? null : condition.substitute(columnsInMirror(join)));
   }
 
   /** Returns where each of an inner join's columns is once its sides have changed places. */

@@ -109,7 +109,7 @@ record KeyAccess(StoredLayout layout, List<KeyPart> parts, List<Expr> keyConditi
   private static Optional<Match> matchAlternatives(Expr disjunction) {
     Set<Integer> columns = new HashSet<>();
     List<Expr> values = new ArrayList<>();
-    for (Expr alternative : Expressions.operands("or", disjunction).toList()) {
+    for (Expr alternative : disjunction.operands("or").toList()) {
       if (!(match(alternative).orElse(null)
           instanceof Match(int column, KeyPart.Constants(List<Expr> constants)))) {
         return Optional.empty();

@@ -128,32 +128,10 @@ public final class Exprs {
     return List.copyOf(found);
   }
 
-  public static List<Expr> children(Expr expr) {
-    return switch (expr) {
-      case ColumnRef _, Expr.Literal _, Expr.Parameter _ -> List.of();
-      case Expr.Call call -> call.arguments();
-      case Expr.Cast cast -> List.of(cast.operand());
-      case Expr.Case choice ->
-          concat(concat(choice.conditions(), choice.results()), List.of(choice.otherwise()));
-    };
-  }
-
-  public static Expr mapChildren(Expr expr, UnaryOperator<Expr> change) {
-    return switch (expr) {
-      case ColumnRef _, Expr.Literal _, Expr.Parameter _ -> expr;
-      case Expr.Call(var function, var arguments, var type) ->
-          new Expr.Call(function, map(arguments, change), type);
-      case Expr.Cast(var operand, var type) -> new Expr.Cast(change.apply(operand), type);
-      case Expr.Case(var conditions, var results, var otherwise, var type) ->
-          new Expr.Case(
-              map(conditions, change), map(results, change), change.apply(otherwise), type);
-    };
-  }
-
   public static Expr mapColumns(Expr expr, Function<ColumnRef, Expr> change) {
     return expr instanceof ColumnRef column
         ? change.apply(column)
-        : mapChildren(expr, child -> mapColumns(child, change));
+        : expr.mapChildren(child -> mapColumns(child, change));
   }
 
   public static Expr substitute(Expr expr, Map<ColumnRef, ? extends Expr> definitions) {
@@ -172,14 +150,14 @@ public final class Exprs {
 
   public static int size(Expr expr) {
     int size = 1;
-    for (Expr child : children(expr)) {
+    for (Expr child : expr.children()) {
       size += size(child);
     }
     return size;
   }
 
   public static boolean anyMatch(Expr expr, Predicate<Expr> test) {
-    for (Expr child : children(expr)) {
+    for (Expr child : expr.children()) {
       if (anyMatch(child, test)) {
         return true;
       }
@@ -204,7 +182,7 @@ public final class Exprs {
     if (expr instanceof ColumnRef column) {
       into.add(column);
     }
-    for (Expr child : children(expr)) {
+    for (Expr child : expr.children()) {
       addColumns(child, into);
     }
   }
@@ -222,13 +200,8 @@ public final class Exprs {
     return exprs.stream().map(Expr::type).toList();
   }
 
-  /** A loop rather than a stream, because recursion passes through here and needs the stack. */
   public static List<Expr> map(List<Expr> exprs, UnaryOperator<Expr> change) {
-    List<Expr> changed = new ArrayList<>(exprs.size());
-    for (Expr expr : exprs) {
-      changed.add(change.apply(expr));
-    }
-    return List.copyOf(changed);
+    return Expr.map(exprs, change);
   }
 
   public static <T extends Expr> List<T> concat(

@@ -19,7 +19,7 @@ public final class ConstantFolding {
   private ConstantFolding() {}
 
   public static Expr fold(Expr expr) {
-    Expr folded = Exprs.mapChildren(expr, ConstantFolding::fold);
+    Expr folded = expr.mapChildren(ConstantFolding::fold);
     return switch (folded) {
       case ColumnRef _, Expr.Literal _, Expr.Parameter _ -> folded;
       case Expr.Case choice -> choose(choice);
@@ -36,7 +36,7 @@ public final class ConstantFolding {
 
   private static Expr evaluate(Expr expr) {
     long allowedLength = MAX_GROWTH_CHARACTERS;
-    for (Expr child : Exprs.children(expr)) {
+    for (Expr child : expr.children()) {
       if (!(child instanceof Expr.Literal literal)) {
         return expr;
       }

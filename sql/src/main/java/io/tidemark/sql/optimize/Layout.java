@@ -62,7 +62,7 @@ record Layout(Rel rel, List<Expr> values) {
     Set<ColumnRef> computed = new HashSet<>();
     return expressions.stream()
         .flatMap(e -> Exprs.columnUses(e).stream())
-        .filter(column -> !Exprs.children(requireNonNull(definitions.get(column))).isEmpty())
+        .filter(column -> !requireNonNull(definitions.get(column)).children().isEmpty())
         .allMatch(computed::add);
   }
 }

@@ -77,12 +77,12 @@ public final class Subqueries {
   }
 
   Subquery get(Expr placeholder) {
-    Expr.Literal number = (Expr.Literal) Exprs.children(placeholder).getFirst();
+    Expr.Literal number = (Expr.Literal) placeholder.children().getFirst();
     return all.get(Integer.parseInt(requireNonNull(number.text())));
   }
 
   static Expr operandOf(Expr placeholder) {
-    return Exprs.children(placeholder).get(1);
+    return placeholder.children().get(1);
   }
 
   private Expr placeholder(Subquery subquery, List<Expr> operands, SqlType type) {

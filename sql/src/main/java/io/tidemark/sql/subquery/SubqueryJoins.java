@@ -50,7 +50,7 @@ public final class SubqueryJoins {
 
   /** Returns an equal expression without subqueries. */
   public Expr resolve(Expr expr) {
-    Expr resolved = Exprs.mapChildren(expr, this::resolve);
+    Expr resolved = expr.mapChildren(this::resolve);
     if (!Subqueries.isPlaceholder(resolved)) {
       return resolved;
     }
@@ -67,7 +67,7 @@ public final class SubqueryJoins {
   /** Applies a condition as a semi or anti join, if it has one of their forms. */
   private boolean semiJoin(Expr condition) {
     boolean negated = condition instanceof Expr.Call call && call.function().equals(Exprs.NOT);
-    Expr test = negated ? Exprs.children(condition).getFirst() : condition;
+    Expr test = negated ? condition.children().getFirst() : condition;
     if (!Subqueries.isPlaceholder(test)) {
       return false;
     }

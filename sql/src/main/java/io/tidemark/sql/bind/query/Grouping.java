@@ -57,7 +57,7 @@ final class Grouping {
           "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function",
           input.nameOf(column).orElseThrow());
     }
-    return Exprs.mapChildren(expr, this::rewrite);
+    return expr.mapChildren(this::rewrite);
   }
 
   /** Grouping by a table's primary key also fixes its other columns. */

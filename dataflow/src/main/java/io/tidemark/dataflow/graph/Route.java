@@ -1,0 +1,18 @@
+package io.tidemark.dataflow.graph;
+
+import io.tidemark.types.RelationId;
+
+/**
+ * An edge with its place in a schedule.
+ *
+ * @param number its position among all routes
+ * @param channel names the input in parcels
+ * @param direct whether its rows reach the task within one run of a stage, with no parcel
+ */
+public record Route(
+    int number, Schedule.Task task, Input input, Edge edge, int channel, boolean direct) {
+  /** Returns the view that the edge belongs to. */
+  public RelationId view() {
+    return task.view();
+  }
+}

@@ -1,0 +1,60 @@
+package io.tidemark.dataflow.lane;
+
+import io.tidemark.dataflow.exchange.Partitioner;
+import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.graph.Input;
+import io.tidemark.dataflow.graph.Node;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Splits a node's records by key when there are too many for one run, whose scratch memory is many
+ * times their size.
+ */
+final class Passes {
+  private static final int RECORDS_PER_PASS = 16 << 10;
+
+  private Passes() {}
+
+  static int recordCount(List<Records> inputs) {
+    int count = 0;
+    for (Records records : inputs) {
+      count += records.size();
+    }
+    return count;
+  }
+
+  /** Hands over all records, with those that the node must see together in the same call. */
+  static void forEach(
+      Node node, List<Records> inputs, int shardCount, Consumer<List<Records>> pass) {
+    int passes = recordCount(inputs) / RECORDS_PER_PASS;
+    if (passes < 2 || node instanceof Node.Sifting) {
+      pass.accept(inputs);
+      return;
+    }
+    // A shard's keys share the first bits of their hashes, so passes go by the bits after those.
+    int parts = Math.multiplyExact(shardCount, passes);
+    List<int[]> partsByInput =
+        IntStream.range(0, inputs.size())
+            .mapToObj(
+                i -> partitioner(node, node.inputs().get(i), parts).shardsOf(inputs.get(i).keys))
+            .toList();
+    for (int number = 0; number < passes; number++) {
+      int wanted = number;
+      List<Records> chosen = new ArrayList<>();
+      for (int input = 0; input < inputs.size(); input++) {
+        int[] partOf = partsByInput.get(input);
+        chosen.add(inputs.get(input).where(row -> partOf[row] % passes == wanted));
+      }
+      pass.accept(chosen);
+    }
+  }
+
+  private static Partitioner partitioner(Node node, Input input, int parts) {
+    return node instanceof Node.Joining || node instanceof Node.Ranking
+        ? Wiring.byShardColumns(input, parts)
+        : Partitioner.byWholeKey(parts);
+  }
+}

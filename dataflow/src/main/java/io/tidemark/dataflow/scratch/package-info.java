@@ -1,0 +1,5 @@
+/** Bounds the memory that lanes keep between batches. */
+@NullMarked
+package io.tidemark.dataflow.scratch;
+
+import org.jspecify.annotations.NullMarked;
