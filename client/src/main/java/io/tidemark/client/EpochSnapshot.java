@@ -81,12 +81,7 @@ final class EpochSnapshot implements Snapshot {
     if (table.id().equals(SystemRelations.SOURCE_OFFSETS.id())) {
       return CompletableFuture.completedFuture(SystemRows.sourceOffsets(heard.epoch(), catalog()));
     }
-    return client
-        .report()
-        .thenApply(
-            table.id().equals(SystemRelations.NODES.id())
-                ? SystemRows::nodes
-                : SystemRows::sources);
+    return client.report().thenApply(report -> SystemRows.of(table, report));
   }
 
   @Override

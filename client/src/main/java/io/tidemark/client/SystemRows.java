@@ -1,22 +1,41 @@
 package io.tidemark.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.CommittedEpoch;
-import io.tidemark.protocol.Role;
+import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.Vector;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the rows of the system tables that are not stored in shards. */
 final class SystemRows {
+  private static final Map<RelationId, Function<ClusterReport, Batch>> REPORTED =
+      Map.of(
+          SystemRelations.NODES.id(),
+          SystemRows::nodes,
+          SystemRelations.SOURCES.id(),
+          SystemRows::sources,
+          SystemRelations.PROGRESS.id(),
+          SystemRows::progress,
+          SystemRelations.STORAGE.id(),
+          SystemRows::storage,
+          SystemRelations.PINS.id(),
+          SystemRows::pins);
+
   private SystemRows() {}
 
   static Batch sourceOffsets(CommittedEpoch epoch, Catalog catalog) {
@@ -32,14 +51,65 @@ final class SystemRows {
     return batch(SystemRelations.SOURCE_OFFSETS, rows);
   }
 
-  static Batch nodes(ClusterReport report) {
+  /** Returns the rows of a table that describes the present rather than an epoch. */
+  static Batch of(Relation.Virtual table, ClusterReport report) {
+    return requireNonNull(REPORTED.get(table.id())).apply(report);
+  }
+
+  private static Batch progress(ClusterReport report) {
     List<@Nullable Object[]> rows = new ArrayList<>();
-    for (ClusterReport.NodeReport node : report.nodes()) {
-      String roles = node.roles().stream().map(Role::toString).collect(Collectors.joining(","));
+    for (ClusterReport.Progress worker : report.progress()) {
+      ToCoordinator.Work work = worker.work();
       rows.add(
           row(
-              node.node().name(),
-              roles,
+              worker.node(),
+              worker.holdsBack(),
+              work.activity().step(),
+              work.activity().shard(),
+              work.activity().operator(),
+              joined(work.waitingFor()),
+              Math.round(100 * worker.busy()),
+              worker.weight(),
+              joined(work.hotShards().keySet())));
+    }
+    return batch(SystemRelations.PROGRESS, rows);
+  }
+
+  private static Batch storage(ClusterReport report) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    report
+        .storage()
+        .forEach(held ->
+            rows.add(
+                row(
+                    held.node(),
+                    held.relation(),
+                    held.purpose(),
+                    held.memoryBytes(),
+                    held.diskBytes())));
+    return batch(SystemRelations.STORAGE, rows);
+  }
+
+  private static Batch pins(ClusterReport report) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    report.pins().forEach(pin -> rows.add(row(pin.epoch(), pin.holder())));
+    return batch(SystemRelations.PINS, rows);
+  }
+
+  private static @Nullable String joined(Collection<?> items) {
+    return items.isEmpty()
+        ? null
+        : items.stream().map(Object::toString).collect(Collectors.joining(","));
+  }
+
+  private static Batch nodes(ClusterReport report) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (ClusterReport.NodeReport node : report.nodes()) {
+
+      rows.add(
+          row(
+              node.node(),
+              joined(node.roles()),
               node.state(),
               node.leader(),
               node.shardsLed(),
@@ -49,7 +119,7 @@ final class SystemRows {
     return batch(SystemRelations.NODES, rows);
   }
 
-  static Batch sources(ClusterReport report) {
+  private static Batch sources(ClusterReport report) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     report
         .sources()

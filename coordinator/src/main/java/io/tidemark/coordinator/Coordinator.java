@@ -26,6 +26,7 @@ import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -41,6 +42,9 @@ public final class Coordinator {
 
   /** A longer gap between ticks means that this process stood still. */
   private static final long STANDSTILL_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** New pins are refused well before sources slow down, so that those granted can be kept. */
+  private static final double PIN_DISK_SHARE = 0.25;
 
   private final Platform platform;
   private final Network network;
@@ -140,6 +144,7 @@ public final class Coordinator {
         }
         step();
       }
+      case ToCoordinator.StorageStatus status -> reporter.accept(from, status);
       case GatewayStatus status -> renew(from, status);
       case ToCoordinator.CoordinatorStatus status -> reporter.accept(from, status);
       case ToCoordinator.Submit(RequestId id, Command command) -> submit(from, id, command);
@@ -170,6 +175,13 @@ public final class Coordinator {
     } else if (leader != null && command instanceof Command.Report) {
       Outcome report = new Outcome.Done(Codec.encode(reporter.report(state, leader)));
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, report));
+    } else if (leader != null
+        && command instanceof Command.Pin
+        && workers.worstStrain().freeDiskShare() < PIN_DISK_SHARE) {
+      Outcome refusal =
+          new Outcome.Failed(
+              SqlState.INSUFFICIENT_RESOURCES, "a worker's disk is too full for another pin");
+      network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, refusal));
     } else if (leader != null && receipts.isNew(id)) {
       leader.append(new LogRecord.Submitted(gateway, id, command));
     }

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,11 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   SourceWatch watch() {
     return watch;
+  }
+
+  /** Returns the nodes that the next commit waits for, if it is due. */
+  Set<NodeId> stragglers() {
+    return driver == null || driver.overdueNanos() == 0 ? Set.of() : driver.stragglers().keySet();
   }
 
   /** Returns why no epochs commit, if the reason needs an operator or a node to come back. */

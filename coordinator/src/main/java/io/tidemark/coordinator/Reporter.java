@@ -4,6 +4,8 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.epochs.SourceWatch;
 import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.History;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.ClusterReport.NodeReport;
@@ -15,15 +17,20 @@ import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
-/** Describes nodes and sources for the system tables. */
+/** Describes the cluster for the system tables. */
 final class Reporter {
   private final Clock clock;
   private final NodeId self;
@@ -31,6 +38,8 @@ final class Reporter {
   private final Workers workers;
   private final Gateways gateways;
   private final Map<NodeId, Heard> peers = new HashMap<>();
+
+  private final SortedMap<NodeId, ToCoordinator.StorageStatus> storage = new TreeMap<>();
 
   private record Heard(ToCoordinator.CoordinatorStatus status, long atNanos) {}
 
@@ -46,6 +55,10 @@ final class Reporter {
     peers.put(coordinator, new Heard(status, clock.nanos()));
   }
 
+  void accept(NodeId worker, ToCoordinator.StorageStatus status) {
+    storage.put(worker, status);
+  }
+
   ClusterReport report(ClusterState state, Leader leader) {
     SortedSet<NodeId> nodes = new TreeSet<>(coordinators);
     nodes.addAll(state.placement().addresses().keySet());
@@ -55,7 +68,58 @@ final class Reporter {
         nodes.stream().map(node -> node(node, state.placement(), leader)).toList(),
         SourceWatch.sourcesOf(state.history().newestCatalog()).stream()
             .map(source -> source(source, state, leader.watch()))
-            .toList());
+            .toList(),
+        progress(state.placement(), leader.stragglers()),
+        storage(state.history().newestCatalog()),
+        pins(state.history()));
+  }
+
+  private List<ClusterReport.Progress> progress(Placement placement, Set<NodeId> stragglers) {
+    Map<NodeId, Integer> weights =
+        placement.members().stream()
+            .collect(Collectors.toMap(Placement.Member::node, Placement.Member::weight));
+    return workers.up().stream()
+        .map(node -> {
+          ToCoordinator.WorkerStatus status = workers.status(node);
+          boolean holdsBack = stragglers.contains(node) && status.work().waitingFor().isEmpty();
+          return new ClusterReport.Progress(
+              node,
+              holdsBack,
+              status.work(),
+              status.strain().busy(),
+              weights.getOrDefault(node, 0));
+        })
+        .toList();
+  }
+
+  private List<ClusterReport.Stored> storage(Catalog catalog) {
+    List<ClusterReport.Stored> rows = new ArrayList<>();
+    storage.forEach((node, status) -> {
+      for (ToCoordinator.Bytes bytes :
+          workers.isUp(node) ? status.bytes() : List.<ToCoordinator.Bytes>of()) {
+        RelationId id = bytes.relation();
+        String name =
+            id == null || id.value() == 0
+                ? null
+                : catalog.find(id).map(Relation::name).orElse("(dropped)");
+        rows.add(
+            new ClusterReport.Stored(
+                node, name, bytes.purpose(), bytes.memoryBytes(), bytes.diskBytes()));
+      }
+    });
+    return rows;
+  }
+
+  private static List<ClusterReport.Held> pins(History history) {
+    List<ClusterReport.Held> rows = new ArrayList<>();
+    history.pinnedEpochs().forEach(epoch -> rows.add(new ClusterReport.Held(epoch, "pin_epoch()")));
+    history
+        .holds()
+        .forEach((gateway, held) ->
+            held.stream()
+                .filter(epoch -> epoch < history.floor())
+                .forEach(epoch -> rows.add(new ClusterReport.Held(epoch, gateway.name()))));
+    return rows;
   }
 
   private NodeReport node(NodeId node, Placement placement, Leader leader) {

@@ -63,8 +63,40 @@ public final class SystemRelations {
               new Column("lag_events", SqlType.BIGINT),
               new Column("error", SqlType.TEXT)));
 
+  public static final Relation.Virtual PROGRESS =
+      new Relation.Virtual(
+          new RelationId(20),
+          "tidemark.progress",
+          List.of(
+              new Column("node", SqlType.TEXT),
+              new Column("holds_epoch_back", SqlType.BOOLEAN),
+              new Column("activity", SqlType.TEXT),
+              new Column("shard", SqlType.INTEGER),
+              new Column("operator", SqlType.TEXT),
+              new Column("waiting_for", SqlType.TEXT),
+              new Column("busy_percent", SqlType.INTEGER),
+              new Column("weight", SqlType.INTEGER),
+              new Column("hot_shards", SqlType.TEXT)));
+
+  public static final Relation.Virtual STORAGE =
+      new Relation.Virtual(
+          new RelationId(21),
+          "tidemark.storage",
+          List.of(
+              new Column("node", SqlType.TEXT),
+              new Column("relation", SqlType.TEXT),
+              new Column("purpose", SqlType.TEXT),
+              new Column("memory_bytes", SqlType.BIGINT),
+              new Column("disk_bytes", SqlType.BIGINT)));
+
+  public static final Relation.Virtual PINS =
+      new Relation.Virtual(
+          new RelationId(22),
+          "tidemark.pins",
+          List.of(new Column("epoch", SqlType.BIGINT), new Column("holder", SqlType.TEXT)));
+
   public static final List<Relation> ALL =
-      List.of(REJECTIONS, REJECTED_EVENTS, SOURCE_OFFSETS, NODES, SOURCES);
+      List.of(REJECTIONS, REJECTED_EVENTS, SOURCE_OFFSETS, NODES, SOURCES, PROGRESS, STORAGE, PINS);
 
   private SystemRelations() {}
 }

@@ -4,8 +4,24 @@ import io.tidemark.types.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The present state of nodes and sources, as the leading coordinator sees it. */
-public record ClusterReport(List<NodeReport> nodes, List<SourceReport> sources) {
+/** The present state of the cluster, as the leading coordinator sees it. */
+public record ClusterReport(
+    List<NodeReport> nodes,
+    List<SourceReport> sources,
+    List<Progress> progress,
+    List<Stored> storage,
+    List<Held> pins) {
+  /** What one worker does for the next epoch to commit. */
+  public record Progress(
+      NodeId node, boolean holdsBack, ToCoordinator.Work work, double busy, int weight) {}
+
+  /** Bytes that one worker holds for one purpose, and for one relation unless all share them. */
+  public record Stored(
+      NodeId node, @Nullable String relation, String purpose, long memoryBytes, long diskBytes) {}
+
+  /** An epoch below the floor, and who keeps it readable. */
+  public record Held(long epoch, String holder) {}
+
   /** One node. */
   public record NodeReport(
       NodeId node,

@@ -18,7 +18,6 @@ public sealed interface ToCoordinator {
    *
    * @param sequence rises within an incarnation
    * @param fault why the worker is out of service
-   * @param busy the share of their time that its lanes work
    * @param placementVersion the newest placement that it has
    * @param durable what its disk holds
    * @param work its part in the newest generation that it has rolled back to
@@ -29,11 +28,33 @@ public sealed interface ToCoordinator {
       String address,
       String machine,
       @Nullable String fault,
-      double busy,
+      Strain strain,
       long placementVersion,
       List<Holding> durable,
       Work work)
       implements ToCoordinator {}
+
+  /**
+   * How close a worker is to its limits. Each figure runs from 0 to about 1.
+   *
+   * @param busy the share of their time that its lanes work
+   * @param memoryPressure 0 while eviction keeps up, 1 when the budget is used up
+   * @param freeDiskShare free bytes, over those and the store's files
+   */
+  record Strain(double busy, double memoryPressure, double freeDiskShare) {}
+
+  /** What holds each byte on a worker, sent every few seconds. */
+  record StorageStatus(List<Bytes> bytes) implements ToCoordinator {}
+
+  /** Bytes held for one purpose, and for one relation unless all share them. */
+  record Bytes(@Nullable RelationId relation, String purpose, long memoryBytes, long diskBytes) {}
+
+  /** What a worker is doing, and if that is a stage, which shard and operator have run longest. */
+  record Activity(String step, @Nullable Integer shard, @Nullable String operator) {
+    public Activity(String step) {
+      this(step, null, null);
+    }
+  }
 
   /** Copies that are on disk up to the same head. */
   record Holding(Stamp head, BitSet shards) {}
@@ -55,7 +76,8 @@ public sealed interface ToCoordinator {
       List<NodeId> waitingFor,
       SortedMap<RelationId, Long> oldestUnreadMillis,
       boolean writesWaiting,
-      SortedMap<Integer, Integer> hotShards) {
+      SortedMap<Integer, Integer> hotShards,
+      Activity activity) {
     public static Work idle(long generation, List<NodeId> waitingFor) {
       return new Work(
           generation,
@@ -64,7 +86,8 @@ public sealed interface ToCoordinator {
           waitingFor,
           Collections.emptySortedMap(),
           false,
-          Collections.emptySortedMap());
+          Collections.emptySortedMap(),
+          new Activity(generation == 0 ? "recovering" : "following"));
     }
   }
 

@@ -5,20 +5,15 @@ import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
 import io.tidemark.query.ShardRequests;
 import io.tidemark.runtime.Channel;
-import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
 import io.tidemark.storage.EpochGone;
+import io.tidemark.storage.NotInMemory;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,65 +23,57 @@ import org.slf4j.LoggerFactory;
 final class ReadServer {
   private static final Logger LOG = LoggerFactory.getLogger(ReadServer.class);
 
-  /** Each scan step takes some milliseconds, so this bounds the wait to about a second. */
-  private static final int MAX_QUEUED_PER_LOOP = 256;
+  /** They mostly wait for the disk, which serves several reads at once. */
+  private static final int COLD_READ_THREADS = 8;
 
   private final Network network;
   private final ShardRequests requests;
   private final Worker worker;
-  private final List<Loop> scanLoops;
-  private final Queue<Runnable> scans = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger queued = new AtomicInteger();
-  private final AtomicInteger turns = new AtomicInteger();
+  private final Pool scans;
+  private final Pool coldReads;
 
-  ReadServer(Platform platform, ShardRequests requests, Worker worker, int loops) {
+  ReadServer(Platform platform, ShardRequests requests, Worker worker, int lanes) {
     this.network = platform.network();
     this.requests = requests;
     this.worker = worker;
-    this.scanLoops =
-        IntStream.range(0, loops).mapToObj(i -> platform.newBulkLoop("scan-" + i)).toList();
+    this.scans = new Pool(lanes, i -> platform.newBulkLoop("scan-" + i));
+    this.coldReads = new Pool(COLD_READ_THREADS, i -> platform.newLoop("cold-read-" + i));
   }
 
-  /**
-   * Runs a point read in place, and queues a scan for the threads that yield to everything else.
-   */
+  /** Runs a point read in place unless it needs the disk. Scans yield to everything else. */
   void receive(NodeId gateway, ShardRequest.Read read) {
-    if (!read.bulk()) {
-      respond(gateway, read);
-    } else if (queued.get() >= MAX_QUEUED_PER_LOOP * scanLoops.size()) {
+    if (read.bulk()) {
+      enqueue(scans, gateway, read);
+      return;
+    }
+    try {
+      network.send(gateway, Channel.RESPONSE, answer(read, false));
+    } catch (NotInMemory e) {
+      enqueue(coldReads, gateway, read);
+    }
+  }
+
+  private void enqueue(Pool pool, NodeId gateway, ShardRequest.Read read) {
+    if (!pool.offer(() -> network.send(gateway, Channel.RESPONSE, answer(read, true)))) {
       Outcome refusal =
           new Outcome.Failed(
-              SqlState.INSUFFICIENT_RESOURCES, "too many scans are running; try again later");
+              SqlState.INSUFFICIENT_RESOURCES, "too many reads are waiting; try again later");
       network.send(gateway, Channel.RESPONSE, new ShardResponse.Answer(read.id(), refusal));
-    } else {
-      queued.incrementAndGet();
-      scans.add(() -> respond(gateway, read));
-      scanLoops
-          .get(Math.floorMod(turns.getAndIncrement(), scanLoops.size()))
-          .execute(this::drainScans);
     }
   }
 
-  private void drainScans() {
-    for (Runnable scan = scans.poll(); scan != null; scan = scans.poll()) {
-      queued.decrementAndGet();
-      scan.run();
-    }
-  }
-
-  private void respond(NodeId gateway, ShardRequest.Read read) {
-    network.send(gateway, Channel.RESPONSE, answer(read));
-  }
-
-  private ShardResponse answer(ShardRequest.Read read) {
+  private ShardResponse answer(ShardRequest.Read read, boolean mayBlock) {
     try {
       ShardReader shard = worker.snapshot(read.shard(), read.stamp());
       if (shard != null) {
         return new ShardResponse.Answer(
-            read.id(), new Outcome.Done(requests.read(read.request(), shard)));
+            read.id(),
+            new Outcome.Done(requests.read(read.request(), mayBlock ? shard : shard.inMemory())));
       }
     } catch (SqlException e) {
       return new ShardResponse.Answer(read.id(), Outcome.Failed.of(e));
+    } catch (NotInMemory e) {
+      throw e;
     } catch (EpochGone e) {
       LOG.debug("A read of shard {} at {} came too late", read.shard(), read.stamp());
     } catch (StorageFailure e) {

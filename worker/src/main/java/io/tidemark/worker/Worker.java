@@ -20,6 +20,7 @@ import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.Store;
 import io.tidemark.storage.Stores;
+import io.tidemark.storage.Usage;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import io.tidemark.worker.copies.Copies;
@@ -30,6 +31,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -46,6 +48,7 @@ import org.slf4j.LoggerFactory;
 public final class Worker {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
   private static final Duration HEARTBEAT = Duration.ofMillis(50);
+  private static final Duration STORAGE_STATUS = Duration.ofSeconds(2);
   private static final Duration REOPEN_AFTER = Duration.ofSeconds(3);
 
   private static final Duration RETRY_DATAFLOW_AFTER = Duration.ofSeconds(1);
@@ -102,13 +105,20 @@ public final class Worker {
     worker.listen();
     worker.openStore();
     worker.control.repeat(HEARTBEAT, worker::tick);
+    worker.copyLoop.repeat(STORAGE_STATUS, worker::sendStorageStatus);
     return worker;
   }
 
   /**
-   * Returns a reader of a local copy that holds a committed epoch, or null. Safe from any thread.
+   * Returns a reader of a local copy that holds a committed epoch, or null. It never waits for the
+   * disk, and is safe from any thread.
    */
-  public @Nullable ShardReader snapshot(int shard, Stamp stamp) {
+  public @Nullable ShardReader snapshotInMemory(int shard, Stamp stamp) {
+    ShardReader reader = snapshot(shard, stamp);
+    return reader == null ? null : reader.inMemory();
+  }
+
+  @Nullable ShardReader snapshot(int shard, Stamp stamp) {
     Store open = store;
     Shard copy = open == null ? null : open.shard(shard);
     return copy == null ? null : copy.snapshot(stamp);
@@ -262,10 +272,40 @@ public final class Worker {
             settings.address(),
             settings.machine(),
             fault,
-            utilisation.sample(),
+            strain(),
             placement.version(),
             durable,
             current == null ? ToCoordinator.Work.idle(0, List.of()) : current.work());
+    tell(status);
+  }
+
+  private ToCoordinator.Strain strain() {
+    Store open = store;
+    Usage usage = open == null ? null : open.usage();
+    return new ToCoordinator.Strain(
+        utilisation.sample(),
+        usage == null ? 0 : usage.pressure(),
+        usage == null ? 1 : usage.freeDiskShare());
+  }
+
+  /** Visits every table, so it runs beside the control loop. */
+  private void sendStorageStatus() {
+    Store open = store;
+    if (open != null) {
+      tell(
+          new ToCoordinator.StorageStatus(
+              open.holdings().stream()
+                  .map(held ->
+                      new ToCoordinator.Bytes(
+                          held.relation(),
+                          held.purpose().name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                          held.memoryBytes(),
+                          held.diskBytes()))
+                  .toList()));
+    }
+  }
+
+  private void tell(ToCoordinator status) {
     settings.coordinators().forEach(node -> network.send(node, Channel.COORDINATOR, status));
   }
 

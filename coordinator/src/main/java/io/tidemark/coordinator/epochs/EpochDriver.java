@@ -113,10 +113,12 @@ public final class EpochDriver {
 
   /** Returns for how long the workers have owed the next step. */
   public long overdueNanos() {
-    return clock.nanos()
-        - (epochs.size() > 1
-            ? Math.max(proposedNanos, epochs.getFirst().closedNanos)
-            : epochs.isEmpty() ? proposedNanos : clock.nanos());
+    long sinceProposal = clock.nanos() - proposedNanos;
+    return switch (epochs.size()) {
+      case 0 -> sinceProposal;
+      case 1 -> 0;
+      default -> Math.min(sinceProposal, clock.nanos() - epochs.getFirst().closedNanos);
+    };
   }
 
   /**

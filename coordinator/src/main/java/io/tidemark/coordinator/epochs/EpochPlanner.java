@@ -94,7 +94,12 @@ final class EpochPlanner {
             .map(id -> feed(catalog, id, horizons.getOrDefault(id, SourceReader.UNLIMITED)))
             .toList();
     return new Planned(
-        new EpochPlan(stamp, changed ? catalog : null, pacing.eventsPerLane(), feeds, loads),
+        new EpochPlan(
+            stamp,
+            changed ? catalog : null,
+            pacing.eventsPerLane(workers.worstStrain()),
+            feeds,
+            loads),
         catalog,
         new TreeMap<>(sources));
   }

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.protocol.ToCoordinator.Strain;
 import java.time.Duration;
 
 /**
@@ -10,13 +11,19 @@ public final class Pacing {
   private static final long TARGET_NANOS = Duration.ofMillis(400).toNanos();
   private static final int MIN_EVENTS = 2_000;
   private static final int MAX_EVENTS = 400_000;
+  private static final int TRICKLE_EVENTS = 1;
+  private static final double SHORT_DISK_SHARE = 0.1;
   private static final int FIRST_SHARDS = 4;
 
   private int eventsPerLane = 50_000;
   private int shardsPerLoad = FIRST_SHARDS;
 
-  int eventsPerLane() {
-    return eventsPerLane;
+  /** Sources slow down as memory or disks run short, but epochs go on: only commits free either. */
+  int eventsPerLane(Strain worst) {
+    double room =
+        Math.clamp(
+            Math.min(1 - worst.memoryPressure(), worst.freeDiskShare() / SHORT_DISK_SHARE), 0, 1);
+    return Math.max(TRICKLE_EVENTS, (int) (eventsPerLane * room * room));
   }
 
   /** Returns how many shards of stored tables a new view loads in one epoch. */

@@ -104,7 +104,7 @@ final class Balance {
   }
 
   private double busy(NodeId node) {
-    return workers.status(node).busy();
+    return workers.status(node).strain().busy();
   }
 
   private double othersBusy(List<NodeId> nodes, NodeId but) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ToCoordinator.Holding;
+import io.tidemark.protocol.ToCoordinator.Strain;
 import io.tidemark.protocol.ToCoordinator.Work;
 import io.tidemark.protocol.ToCoordinator.WorkerStatus;
 import io.tidemark.runtime.Clock;
@@ -64,6 +65,19 @@ public final class Workers {
 
   public boolean isUp(NodeId node) {
     return isHeard(node) && status(node).fault() == null;
+  }
+
+  /** Returns the worst of each figure over the workers that are up. */
+  public Strain worstStrain() {
+    return up().stream()
+        .map(node -> status(node).strain())
+        .reduce(
+            new Strain(0, 0, 1),
+            (a, b) ->
+                new Strain(
+                    Math.max(a.busy(), b.busy()),
+                    Math.max(a.memoryPressure(), b.memoryPressure()),
+                    Math.min(a.freeDiskShare(), b.freeDiskShare())));
   }
 
   public List<NodeId> up() {

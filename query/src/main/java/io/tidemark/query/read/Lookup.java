@@ -11,6 +11,7 @@ import io.tidemark.query.operator.Shape;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.storage.EpochGone;
+import io.tidemark.storage.NotInMemory;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.TableId;
@@ -114,7 +115,7 @@ public final class Lookup implements RowSource {
     try {
       remember(shard, read.run(local, keys, values));
       return true;
-    } catch (EpochGone | StorageFailure e) {
+    } catch (EpochGone | NotInMemory | StorageFailure e) {
       // Another copy will give all of these rows, so those that were read must go.
       truncate(keys, before);
       truncate(values, before);

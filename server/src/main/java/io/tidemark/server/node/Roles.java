@@ -38,7 +38,7 @@ public final class Roles {
       Worker.Settings settings =
           new Worker.Settings(
               coordinators, config.advertise(), config.machine(), config.lanes(), storeBytes);
-      localShards = Worker.start(platform, settings, connectors)::snapshot;
+      localShards = Worker.start(platform, settings, connectors)::snapshotInMemory;
     }
     return config.roles().contains(Role.GATEWAY)
         ? Optional.of(ClusterClient.start(platform, coordinators, localShards))

@@ -6,6 +6,7 @@ import io.tidemark.protocol.EpochResult;
 import io.tidemark.types.Stamp;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One epoch on one worker, from its plan until it is sealed. The control loop owns its fields. */
 final class Epoch {
@@ -20,6 +21,9 @@ final class Epoch {
 
   /** The stage that is running, or else the last one that this node finished. */
   int stage;
+
+  /** That stage, unless it is the one that reads sources. */
+  @Nullable StageRun run;
 
   /** How many lanes have yet to finish that stage. */
   int lanesBusy;

@@ -128,7 +128,22 @@ public final class EpochPipeline {
         waitingFor,
         oldestUnread,
         writes.hasWaiting(),
-        heat.hotShards());
+        heat.hotShards(),
+        activity(waitingFor));
+  }
+
+  private ToCoordinator.Activity activity(List<NodeId> waitingFor) {
+    if (!uncommitted.isEmpty()) {
+      return new ToCoordinator.Activity(
+          waitingFor.isEmpty() ? "storing deltas" : "waiting for deltas");
+    }
+    Epoch oldest = epochs.peekFirst();
+    if (!waitingFor.isEmpty()) {
+      return new ToCoordinator.Activity("waiting for barriers");
+    }
+    return oldest == null || oldest.run == null
+        ? new ToCoordinator.Activity("reading sources")
+        : oldest.run.activity();
   }
 
   private boolean leads(int shard) {
@@ -176,6 +191,7 @@ public final class EpochPipeline {
             ledShards,
             parcels,
             epoch.stage == 1 ? writes.take(epoch.stamp().epoch()) : null);
+    epoch.run = run;
     Outbox outbox = new Outbox(context.network(), placement, epoch.stamp(), epoch.stage);
     epoch.lanesBusy = pumps.size();
     Tenure tenure = context.tenure();

@@ -81,7 +81,10 @@ final class SourcePump {
   private void step() {
     Epoch epoch = requireNonNull(open);
     Dataflow dataflow = epoch.program.forSources(share.lane());
-    int read = events < epoch.plan.eventBudget() ? lane.intake().poll(dataflow) : 0;
+    int read =
+        events < epoch.plan.eventBudget()
+            ? lane.intake().poll(dataflow, epoch.plan.eventBudget() - events)
+            : 0;
     events += read;
     if (dataflow.pendingBytes() > FLUSH_BYTES) {
       Dataflow.Output output = dataflow.flush();

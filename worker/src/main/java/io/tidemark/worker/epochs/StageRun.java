@@ -1,12 +1,15 @@
 package io.tidemark.worker.epochs;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.Shard;
 import io.tidemark.worker.WorkerContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,9 @@ final class StageRun {
   private final WriteSequencer.@Nullable Turn writes;
   private final Dataflow.EpochContext epochContext;
   private final AtomicInteger next = new AtomicInteger();
+
+  /** The lanes' dataflows that are at work, by the position of their shard. */
+  private final ConcurrentNavigableMap<Integer, Dataflow> running = new ConcurrentSkipListMap<>();
 
   /** What one lane made. */
   record Share(Dataflow.Output output, List<Delta> deltas) {}
@@ -43,6 +49,15 @@ final class StageRun {
         new Dataflow.EpochContext(epoch.timeMicros, epoch.program.backfill(epoch.plan));
   }
 
+  /** Describes the shard that has been running longest. Safe from any thread. */
+  ToCoordinator.Activity activity() {
+    Map.Entry<Integer, Dataflow> oldest = running.firstEntry();
+    return oldest == null
+        ? new ToCoordinator.Activity("stage " + stage)
+        : new ToCoordinator.Activity(
+            "stage " + stage, shards[oldest.getKey()], oldest.getValue().operatorAtWork());
+  }
+
   /** Works on a lane until no shard is left. */
   Share work(int lane) {
     Dataflow dataflow = epoch.program.forStages(lane);
@@ -51,6 +66,7 @@ final class StageRun {
         i < shards.length && !context.tenure().hasEnded();
         i = next.getAndIncrement()) {
       Shard shard = context.shard(shards[i]);
+      running.put(i, dataflow);
       if (writes != null && shards[i] == Dataflow.SINGLETON_SHARD) {
         writes.run(
             epoch.program.catalog(),
@@ -66,6 +82,7 @@ final class StageRun {
       if (stage == dataflow.lastStage()) {
         deltas.add(shard.seal(epoch.stamp()));
       }
+      running.remove(i);
     }
     return new Share(dataflow.flush(), deltas);
   }

@@ -57,15 +57,18 @@ public final class Intake {
     }
   }
 
-  /** Reads a batch from each source, and returns the number of events. */
-  public int poll(Dataflow dataflow) {
+  /**
+   * Reads a batch, of no more than the budget, from each source, and returns the number of events.
+   */
+  public int poll(Dataflow dataflow, int budget) {
+    int batch = Math.min(BATCH_EVENTS, budget);
     int events = 0;
     for (SourceIntake source : sources.values()) {
-      events += source.pollLive(BATCH_EVENTS, dataflow);
+      events += source.pollLive(batch, dataflow);
     }
-    if (events < BATCH_EVENTS || ++turns % REPLAY_TURN == 0) {
+    if (events < batch || ++turns % REPLAY_TURN == 0) {
       for (SourceIntake source : sources.values()) {
-        events += source.pollReplays(BATCH_EVENTS, dataflow);
+        events += source.pollReplays(batch, dataflow);
       }
     }
     return events;

@@ -1,10 +1,10 @@
 package io.tidemark.worker.sources;
 
+import io.tidemark.protocol.Placement.Member;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.stream.IntStream;
-import io.tidemark.protocol.Placement.Member;
 
 /**
  * Which partitions one lane reads. They are dealt out in order, in proportion to the members'
@@ -16,7 +16,8 @@ public record Share(List<Member> members, NodeId self, int lane, int lanes) {
     IntStream.Builder own = IntStream.builder();
     for (int partition = 0; partition < count; partition++) {
       int member = next(dealt, source);
-      if (members.get(member).node().equals(self) && (dealt[member] + source.value()) % lanes == lane) {
+      if (members.get(member).node().equals(self)
+          && (dealt[member] + source.value()) % lanes == lane) {
         own.add(partition);
       }
       dealt[member]++;
@@ -29,7 +30,8 @@ public record Share(List<Member> members, NodeId self, int lane, int lanes) {
     int best = source.value() % dealt.length;
     for (int i = 1; i < dealt.length; i++) {
       int member = (source.value() + i) % dealt.length;
-      if ((2L * dealt[member] + 1) * members.get(best).weight() < (2L * dealt[best] + 1) * members.get(member).weight()) {
+      if ((2L * dealt[member] + 1) * members.get(best).weight()
+          < (2L * dealt[best] + 1) * members.get(member).weight()) {
         best = member;
       }
     }
