@@ -3,31 +3,31 @@ package io.tidemark.bench.check;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** A few longs for each key from 0 to a count, which many threads may change at once. */
-final class Counters {
+public final class Counters {
   private final AtomicLongArray cells;
   private final int keys;
   private final int width;
 
-  Counters(int keys, int width) {
+  public Counters(int keys, int width) {
     this.keys = keys;
     this.width = width;
     cells = new AtomicLongArray(Math.multiplyExact(keys, width));
   }
 
-  int keys() {
+  public int keys() {
     return keys;
   }
 
-  long get(int key, int counter) {
+  public long get(int key, int counter) {
     return cells.getPlain(key * width + counter);
   }
 
-  void add(int key, int counter, long amount) {
+  public void add(int key, int counter, long amount) {
     cells.addAndGet(key * width + counter, amount);
   }
 
   // Reading first spares a hot key's cache line a write that would change nothing.
-  void raise(int key, int counter, long value) {
+  public void raise(int key, int counter, long value) {
     if (get(key, counter) < value) {
       cells.accumulateAndGet(key * width + counter, value, Math::max);
     }

@@ -49,15 +49,21 @@ public final class EventLoad implements AutoCloseable {
 
   public static void createTopics(String brokers, int partitions, Duration retention)
       throws InterruptedException, ExecutionException {
+    List<String> names = Stream.of(EventStream.values()).map(EventStream::sqlName).toList();
+    createTopics(brokers, names, partitions, retention);
+  }
+
+  public static void createTopics(
+      String brokers, List<String> names, int partitions, Duration retention)
+      throws InterruptedException, ExecutionException {
     Map<String, String> settings =
         Map.of(
             "retention.ms", Long.toString(retention.toMillis()),
             "segment.bytes", Integer.toString(16 << 20));
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", brokers))) {
       List<NewTopic> topics =
-          Stream.of(EventStream.values())
-              .map(
-                  stream -> new NewTopic(stream.sqlName(), partitions, (short) 1).configs(settings))
+          names.stream()
+              .map(name -> new NewTopic(name, partitions, (short) 1).configs(settings))
               .toList();
       admin.createTopics(topics).all().get();
       // A partition answers this only once its broker has opened it.
@@ -69,6 +75,21 @@ public final class EventLoad implements AutoCloseable {
       }
       admin.listOffsets(ends).all().get();
     }
+  }
+
+  /** Returns a producer of lz4 batches that keeps each partition in order. */
+  public static KafkaProducer<byte[], byte[]> producer(String brokers) {
+    Map<String, Object> settings = new HashMap<>();
+    settings.put("bootstrap.servers", brokers);
+    settings.put("compression.type", "lz4");
+    settings.put("linger.ms", 20);
+    settings.put("batch.size", 128 << 10);
+    settings.put("buffer.memory", 128 << 20);
+    settings.put("max.request.size", 8 << 20);
+    settings.put("send.buffer.bytes", -1);
+    // A new partition may refuse a first batch and then take the second before it.
+    settings.put("max.in.flight.requests.per.connection", 1);
+    return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
   }
 
   /** Starts with the schedule's first event, at full speed for as long as events are overdue. */
@@ -126,18 +147,7 @@ public final class EventLoad implements AutoCloseable {
 
     Writer(String brokers, int[] partitions) {
       this.partitions = partitions;
-      Map<String, Object> settings = new HashMap<>();
-      settings.put("bootstrap.servers", brokers);
-      settings.put("compression.type", "lz4");
-      settings.put("linger.ms", 20);
-      settings.put("batch.size", 128 << 10);
-      settings.put("buffer.memory", 128 << 20);
-      settings.put("max.request.size", 8 << 20);
-      settings.put("send.buffer.bytes", -1);
-      // A new partition may refuse a first batch and then take the second before it.
-      settings.put("max.in.flight.requests.per.connection", 1);
-      producer =
-          new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+      producer = producer(brokers);
       for (EventStream stream : EventStream.values()) {
         json.put(stream, new EventJson(marketplace, stream));
       }

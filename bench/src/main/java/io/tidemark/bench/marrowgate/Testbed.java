@@ -18,7 +18,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A broker and a cluster: started and cleared away here, unless the options name others. */
-final class Testbed implements AutoCloseable {
+public final class Testbed implements AutoCloseable {
   private static final int PORTS_PER_PROCESS = 10;
   private static final long MIB_PER_ENGINE_CORE = 4096;
   private static final int KAFKA_HEAP_MIB = 2048;
@@ -28,9 +28,10 @@ final class Testbed implements AutoCloseable {
   private final Path kafkaDir;
   private @Nullable KafkaBroker broker;
   private @Nullable LocalCluster cluster;
+  private String engineCpus = "";
   private boolean closed;
 
-  Testbed(TestbedOptions options) throws IOException {
+  public Testbed(TestbedOptions options) throws IOException {
     this.options = options;
     dir = Folders.create(options.dir, "marrowgate-");
     kafkaDir =
@@ -39,11 +40,12 @@ final class Testbed implements AutoCloseable {
             : Folders.create(options.kafkaDir, "marrowgate-");
   }
 
-  void start() {
+  public void start() {
     // An interrupted run must not leave gigabytes behind.
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "clear-testbed"));
     CpuSplit cpus = CpuSplit.of(options.engineCores);
     cpus.leaveEngineCpus();
+    engineCpus = cpus.engine();
     int port =
         options.basePort > 0
             ? options.basePort
@@ -69,15 +71,20 @@ final class Testbed implements AutoCloseable {
     }
   }
 
-  Path dir() {
+  public Path dir() {
     return dir;
   }
 
-  String brokers() {
+  /** Returns the engine's CPUs as taskset lists them, or an empty text if it may use all. */
+  public String engineCpus() {
+    return engineCpus;
+  }
+
+  public String brokers() {
     return broker != null ? broker.address() : requireNonNull(options.brokers);
   }
 
-  List<Gateway> gateways() {
+  public List<Gateway> gateways() {
     if (cluster == null) {
       return options.gateways.stream().map(Gateway::parse).toList();
     }
@@ -91,13 +98,20 @@ final class Testbed implements AutoCloseable {
     return Optional.ofNullable(cluster);
   }
 
-  Usage engineUsage() {
+  public Usage engineUsage() {
     List<LocalCluster.Member> members = cluster == null ? List.of() : cluster.members();
     return Usage.of(pids(), members.stream().map(LocalCluster.Member::dataDir).toList());
   }
 
   List<Long> deadNodes() {
     return pids().stream().filter(pid -> ProcessHandle.of(pid).isEmpty()).toList();
+  }
+
+  /** Leaves the engine's CPUs to another program. A cluster that was not started here goes on. */
+  public void stopCluster() {
+    if (cluster != null) {
+      cluster.down();
+    }
   }
 
   @Override

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Options that say where and on what a benchmark runs. */
-final class TestbedOptions {
+public final class TestbedOptions {
   @Option(names = "--nodes", description = "Node processes. Default: 3.")
   int nodes = 3;
 
