@@ -329,6 +329,13 @@
   </build>
 
   <profiles>
+    <!-- Flink is a large download, and only a benchmark that compares with it needs it. -->
+    <profile>
+      <id>peer</id>
+      <modules>
+        <module>peer</module>
+      </modules>
+    </profile>
     <!-- The formatter, Error Prone and NullAway run in every build except with -Dquick. -->
     <profile>
       <id>checks</id>

@@ -1,7 +1,9 @@
 package io.tidemark.bench;
 
 import io.tidemark.bench.failover.FailoverCommand;
+import io.tidemark.bench.flink.FlinkCommand;
 import io.tidemark.bench.marrowgate.MarrowgateCommand;
+import io.tidemark.bench.nexmark.NexmarkCommand;
 import io.tidemark.bench.reading.SourcesCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -12,7 +14,13 @@ import picocli.CommandLine.Command;
     description = "Runs a benchmark that checks its answers.",
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {MarrowgateCommand.class, FailoverCommand.class, SourcesCommand.class})
+    subcommands = {
+      MarrowgateCommand.class,
+      FailoverCommand.class,
+      NexmarkCommand.class,
+      FlinkCommand.class,
+      SourcesCommand.class
+    })
 public final class Bench {
   private Bench() {}
 

@@ -1,0 +1,43 @@
+package io.tidemark.bench.nexmark;
+
+import io.tidemark.bench.load.Scripts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A statement of examples/nexmark.
+ *
+ * @param body a source's columns in brackets, or a view's query
+ */
+record Definition(String name, String body, String statement) {
+  private static final Pattern SOURCE =
+      Pattern.compile("CREATE SOURCE (\\w+) (.*) WITH .*", Pattern.DOTALL);
+  private static final Pattern VIEW =
+      Pattern.compile("CREATE MATERIALIZED VIEW (\\w+) AS\\s(.*)", Pattern.DOTALL);
+
+  static List<Definition> sources(String brokers) {
+    return parse(SOURCE, Scripts.of("examples/nexmark/sources.sql", brokers));
+  }
+
+  static List<Definition> views() {
+    return parse(VIEW, Scripts.of("examples/nexmark/views.sql", ""));
+  }
+
+  boolean reads(Definition source) {
+    return Pattern.compile("(FROM|JOIN) " + source.name + "\\b").matcher(body).find();
+  }
+
+  private static List<Definition> parse(Pattern form, List<String> statements) {
+    List<Definition> definitions = new ArrayList<>();
+    for (String statement : statements) {
+      Matcher parts = form.matcher(statement);
+      if (!parts.matches()) {
+        throw new IllegalArgumentException("unexpected statement: " + statement);
+      }
+      definitions.add(new Definition(parts.group(1), parts.group(2), statement));
+    }
+    return definitions;
+  }
+}
