@@ -18,7 +18,7 @@ public final class Checker {
   }
 
   /** Its status is 1 if a promise was broken, and 2 if the run could not be made. */
-  public static CommandLine commandLine() {
+  private static CommandLine commandLine() {
     return new CommandLine(new Checker())
         .setExecutionExceptionHandler((failure, command, _) -> {
           command.getErr().println("tidemark check: " + failure);

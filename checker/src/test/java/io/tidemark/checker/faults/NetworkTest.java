@@ -1,0 +1,45 @@
+package io.tidemark.checker.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.checker.faults.Network.Link;
+import io.tidemark.checker.faults.Network.Obstacle;
+import io.tidemark.testkit.FreePorts;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+@EnabledOnOs(OS.LINUX)
+class NetworkTest {
+  @Test
+  void holdsOneDirectionAndDeliversItLate() throws IOException {
+    InetAddress host = InetAddress.getLoopbackAddress();
+    int advertised = FreePorts.range(1);
+    try (Network network = new Network(() -> List.of(0L, ProcessHandle.current().pid()));
+        ServerSocket listener = new ServerSocket(0, 1, host)) {
+      network.forward(0, advertised, listener.getLocalPort());
+      Obstacle obstacle = new Obstacle(new Link(1, 0)::equals, 0);
+      network.add(obstacle);
+      try (Socket caller = new Socket(host, advertised);
+          Socket callee = listener.accept()) {
+        caller.getOutputStream().write(1);
+        callee.getOutputStream().write(2);
+        assertThat(caller.getInputStream().read()).isEqualTo(2);
+        callee.setSoTimeout(200);
+        assertThatThrownBy(callee.getInputStream()::read)
+            .isInstanceOf(SocketTimeoutException.class);
+
+        network.remove(obstacle, false);
+        callee.setSoTimeout(0);
+        assertThat(callee.getInputStream().read()).isEqualTo(1);
+      }
+    }
+  }
+}
