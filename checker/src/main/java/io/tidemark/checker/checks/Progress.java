@@ -40,9 +40,8 @@ final class Progress {
   /** With {@code max_staleness} set, no answer is stale, unless a clock is wrong. */
   static void stalenessLimit(History history, Finding finding) {
     KafkaLog log = new KafkaLog(history);
-    for (Read read : history.answers(Query.OFFSETS)) {
-      if (read.mode() == Mode.FRESH
-          && history.faultsDuring(read.call()).noneMatch(fault -> fault.name().contains("clock"))) {
+    for (Read read : history.answers(Query.OFFSETS_OF_VIEW)) {
+      if (history.faultsDuring(read.call()).noneMatch(fault -> fault.name().contains("clock"))) {
         expectFresh(log, read, finding);
       }
     }

@@ -55,7 +55,7 @@ public final class Replay {
           ledgerAt(epoch)
               .map(at -> at.writers().stream().filter(row -> row[0] == argument).toList());
       case NEW_VIEW -> rows(epoch, Schema.twinOfView(argument), 0);
-      case OFFSETS, COUNTER, COUNTERS, PIN -> Optional.empty();
+      case OFFSETS, OFFSETS_OF_VIEW, COUNTER, COUNTERS, PIN -> Optional.empty();
     };
   }
 

@@ -10,6 +10,8 @@ public enum Query {
           + Schema.PARTITIONS
           + " END + partition_id, next_offset FROM tidemark.source_offsets"
           + " WHERE source IN ('check_plain', 'check_transactional')"),
+  /** The offsets, in a statement that also reads a view, to which a staleness limit applies. */
+  OFFSETS_OF_VIEW(OFFSETS.rest + " AND (SELECT count(*) FROM check_groups) >= 0"),
   KEY("k, n, total, latest FROM check_keys WHERE k = ?"),
   ALL_KEYS("k, n, total, latest FROM check_keys"),
   GROUPS("g, n, total FROM check_groups"),

@@ -58,23 +58,27 @@ public record FaultCost(
     }
     return new FaultCost(
         fault,
-        longestStall(history, fault.start(), fault.healed()),
-        longestStall(history, fault.healed(), end),
+        longestStall(history, fault.start(), fault.healed(), end),
+        longestStall(history, fault.healed(), end, end),
         lastStale - fault.start(),
         failures,
         longestWait);
   }
 
-  private static long longestStall(History history, long from, long to) {
+  /**
+   * Measures the gaps that begin between two times, up to an end at which the next fault starts.
+   */
+  private static long longestStall(History history, long from, long to, long end) {
     long longest = 0;
     long last = from;
-    for (long sighting : history.commitSightings().tailSet(from, false)) {
+    for (long sighting :
+        history.commitSightings().subSet(from, false, Math.max(from, end), false)) {
       if (last >= to) {
         return longest;
       }
       longest = Math.max(longest, sighting - last);
       last = sighting;
     }
-    return Math.max(longest, to - last);
+    return last < to ? Math.max(longest, end - last) : longest;
   }
 }

@@ -28,7 +28,7 @@ final class Prober extends Client {
     session.read(Query.KEY, below(keys));
     session.read(Query.COUNTER, below(Schema.COUNTERS));
     if (steps++ % 8 == 0) {
-      fresh.readFresh(Query.OFFSETS);
+      fresh.readFresh(Query.OFFSETS_OF_VIEW);
     }
     Clock.sleepMillis(25);
   }

@@ -159,6 +159,16 @@ class VerdictTest {
   }
 
   @Test
+  void staleAnswerDespiteALimit() {
+    fault();
+    ingestOneEvent();
+    long[][] offsets = story.offsets(5, 0).rows();
+    story.read(Query.OFFSETS_OF_VIEW, 0, 5, offsets);
+    story.passSeconds(3);
+    breaks("Staleness limit", () -> story.read(Query.OFFSETS_OF_VIEW, 0, 5, offsets));
+  }
+
+  @Test
   void timesAFaultAndMissesTheWritesAfterIt() {
     fault();
     story.passSeconds(3);

@@ -14,19 +14,21 @@ import org.junit.jupiter.api.io.TempDir;
 class FaultsUnderLoadTest {
   @Test
   void everyPromiseIsKept(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-    String report =
-        Commands.run(
-                Commands.tidemark(
-                    "check",
-                    "local",
-                    "--dir=" + dir.resolve("run"),
-                    "--kinds=kill-leader,isolate-leader,pause,old-disk,kill-all",
-                    "--faults=5",
-                    "--seed=1",
-                    "--rate=4000",
-                    "--keys=2000"))
-            .checkedOutput();
+    ProcessBuilder check =
+        Commands.tidemark(
+            "check",
+            "local",
+            "--dir=" + dir.resolve("run"),
+            "--kinds=kill-leader,isolate-leader,pause,old-disk,kill-all",
+            "--faults=5",
+            "--seed=1",
+            "--rate=4000",
+            "--keys=2000");
+    // The optimizing compilers of five young JVMs would take all of a small machine's processors.
+    check.environment().put("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1");
 
-    assertThat(report).contains("5 faults").doesNotContain("not tested");
+    assertThat(Commands.run(check).checkedOutput())
+        .contains("5 faults")
+        .doesNotContain("not tested");
   }
 }
