@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,11 @@ final class Failover implements Scenario {
 
   List<Outage> outages() {
     return Outage.findIn(timeline);
+  }
+
+  /** Returns the queries that failed after the last second, or never got an answer. */
+  SortedMap<String, Long> lateFailures() {
+    return meter.lateFailures();
   }
 
   @Override

@@ -60,6 +60,9 @@ public final class FailoverCommand implements Callable<Integer> {
       List<Outage> outages = failover.outages();
       System.out.println("Outages: " + outages.size());
       outages.forEach(outage -> System.out.println(outage.describe()));
+      if (!failover.lateFailures().isEmpty()) {
+        System.out.println("Failed or unanswered at the end: " + failover.lateFailures());
+      }
       return right ? 0 : 1;
     }
   }

@@ -52,6 +52,11 @@ final class Meter {
     return second;
   }
 
+  /** Returns the failures since the last second was taken. */
+  synchronized SortedMap<String, Long> lateFailures() {
+    return new TreeMap<>(failures);
+  }
+
   private long stallAt(long millis) {
     return progress == null ? 0 : millis - progress.seenMillis();
   }

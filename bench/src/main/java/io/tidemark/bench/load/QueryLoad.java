@@ -34,7 +34,7 @@ public final class QueryLoad implements AutoCloseable {
   private final List<Sender> senders = new ArrayList<>();
   private final QueryResults results = new QueryResults();
 
-  /** Hears of each query that a gateway answered or dropped, on the thread that sent it. */
+  /** Hears of each query that was sent to a gateway, on the thread that sent it. */
   public interface Listener {
     void ended(Gateway gateway, long latencyNanos, @Nullable String error);
   }
@@ -108,6 +108,7 @@ public final class QueryLoad implements AutoCloseable {
 
     private final RandomGenerator random;
     private final Map<Long, Query> inFlight = new HashMap<>();
+    private final Map<Long, Gateway> askedAt = new HashMap<>();
     private Plan plan = new Plan(0, 0, 0);
     private long next;
     private boolean timerSet;
@@ -161,6 +162,7 @@ public final class QueryLoad implements AutoCloseable {
       List<String> rows = random.nextLong(rate) < SAMPLES_PER_SECOND ? new ArrayList<>() : null;
       long sentNanos = System.nanoTime();
       inFlight.put(number, query);
+      askedAt.put(number, client.gateway());
       client.send(
           out -> pool.write(query, out),
           rows,
@@ -168,7 +170,6 @@ public final class QueryLoad implements AutoCloseable {
             if (rows != null && error == null) {
               results.addSample(new Answer(query, sentNanos, System.nanoTime(), rows));
             }
-            listener.ended(client.gateway(), System.nanoTime() - dueNanos(number), error);
             end(number, error);
             pool.giveBack(client);
           });
@@ -179,6 +180,10 @@ public final class QueryLoad implements AutoCloseable {
       if (query != null) {
         long latencyNanos = System.nanoTime() - dueNanos(number);
         results.add(query.kind(), number >= plan.firstMeasured(), latencyNanos, error);
+        Gateway gateway = askedAt.remove(number);
+        if (gateway != null) {
+          listener.ended(gateway, latencyNanos, error);
+        }
         noteIfDrained();
       }
     }
