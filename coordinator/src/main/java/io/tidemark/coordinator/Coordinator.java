@@ -72,7 +72,7 @@ public final class Coordinator {
     this.connectors = connectors;
     this.formation = formation;
     loop = platform.newLoop("coordinator");
-    workers = new Workers(platform.clock());
+    workers = new Workers(platform.clock(), network);
     gateways = new Gateways(platform.clock());
     witness = new EpochWitness(network);
     reporter = new Reporter(platform, coordinators, workers, gateways);
@@ -123,6 +123,9 @@ public final class Coordinator {
     tickedNanos += gapNanos;
     if (gapNanos > STANDSTILL_NANOS) {
       workers.excuse(gapNanos);
+      if (leader != null) {
+        leader.excuse();
+      }
     }
     if (leader != null) {
       leader.step();

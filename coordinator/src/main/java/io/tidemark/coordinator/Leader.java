@@ -12,6 +12,7 @@ import io.tidemark.coordinator.state.History;
 import io.tidemark.coordinator.state.LogRecord;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Placement;
+import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Platform;
@@ -126,11 +127,27 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     }
     if (clock.nanos() - checkedNanos >= CHECK_NANOS) {
       checkedNanos = clock.nanos();
+      workers
+          .late()
+          .forEach(node ->
+              platform
+                  .network()
+                  .send(
+                      node,
+                      Channel.WORKER,
+                      state.history().notice(state.placement().generation())));
       supervise();
       expirePins();
     }
     if (driver != null && !isPlacing()) {
       driver.step();
+    }
+  }
+
+  /** Does not count it against the workers that this process stood still. */
+  void excuse() {
+    if (driver != null) {
+      driver.restartDeadline();
     }
   }
 

@@ -47,6 +47,11 @@ final class Endpoint implements Network {
   }
 
   @Override
+  public boolean isUnreachable(NodeId node, Channel channel) {
+    return network.refusesConnections(node);
+  }
+
+  @Override
   public <M> void listen(
       Channel channel, Class<M> type, Executor executor, BiConsumer<NodeId, M> receiver) {
     receivers.add(channel, type, executor, receiver);

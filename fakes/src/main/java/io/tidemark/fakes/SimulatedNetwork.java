@@ -1,5 +1,7 @@
 package io.tidemark.fakes;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Codec;
 import io.tidemark.types.NodeId;
@@ -79,6 +81,10 @@ public final class SimulatedNetwork {
         }
       }
     }
+  }
+
+  boolean refusesConnections(NodeId node) {
+    return nodes.containsKey(node) && !requireNonNull(nodes.get(node)).isRunning();
   }
 
   /** Ends all cuts, loss, reordering and filtering. */

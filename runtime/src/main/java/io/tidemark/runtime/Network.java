@@ -23,6 +23,9 @@ public interface Network {
    */
   void send(NodeId to, Channel channel, Object message);
 
+  /** Returns whether the latest attempt to connect to the node failed. This is only a hint. */
+  boolean isUnreachable(NodeId node, Channel channel);
+
   /**
    * Hands the channel's messages to the receiver, on the executor. Each channel has one receiver.
    */

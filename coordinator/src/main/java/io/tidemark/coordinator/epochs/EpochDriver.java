@@ -111,6 +111,10 @@ public final class EpochDriver {
     return proposed.stamp();
   }
 
+  public void restartDeadline() {
+    proposedNanos = clock.nanos();
+  }
+
   /** Returns for how long the workers have owed the next step. */
   public long overdueNanos() {
     long sinceProposal = clock.nanos() - proposedNanos;

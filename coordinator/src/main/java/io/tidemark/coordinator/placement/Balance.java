@@ -5,19 +5,15 @@ import io.tidemark.protocol.Placement.Member;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
  * Gives less work to a node that cannot keep up while others can, whether it is slow or has a hot
- * shard, and gives the work back once it has room. Each change costs a rollback, so changes are
- * few.
+ * shard, and gives the work back once it has room. A process that joins a busy cluster starts with
+ * little too, since its code is not compiled yet. Each change costs a rollback, so changes are few.
  */
 final class Balance {
   private static final double SATURATED = 0.9;
@@ -25,31 +21,44 @@ final class Balance {
   /** How much less busy the others must be for a move to pay. */
   private static final double MARGIN = 0.15;
 
-  private static final int LEAST_WEIGHT = 5;
+  /** Below this load, even cold code keeps up. */
+  private static final double IDLE = 0.25;
 
-  /** Below this weight, a node gives up copies too and not only their lead. */
+  private static final int LEAST_WEIGHT = 5;
+  private static final int NEWCOMER_WEIGHT = 12;
+
+  /** Relieved to below this weight, a node gives up copies too and not only their lead. */
   private static final int SHEDS_COPIES = 30;
 
   private static final long RELIEVE_AFTER_NANOS = Duration.ofSeconds(4).toNanos();
+  private static final long WARM_AFTER_NANOS = Duration.ofSeconds(8).toNanos();
   private static final long RESTORE_AFTER_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final Workers workers;
-  private final SortedMap<NodeId, Integer> weights = new TreeMap<>();
+  private final Map<NodeId, Standing> standings = new HashMap<>();
   private final Map<Integer, Integer> hotShards = new HashMap<>();
+
+  private record Standing(long incarnation, int weight, boolean warming) {}
 
   Balance(Workers workers, Placement placement) {
     this.workers = workers;
-    placement.members().forEach(member -> weights.put(member.node(), member.weight()));
+    placement
+        .members()
+        .forEach(member ->
+            standings.put(
+                member.node(), new Standing(member.incarnation(), member.weight(), false)));
   }
 
-  /** Returns a node's share of sources and leads, in percent of a healthy node's. */
+  /** Returns the share of sources and leads of a node that is up, in percent of a full one. */
   int weight(NodeId node) {
-    return weights.getOrDefault(node, Member.FULL_WEIGHT);
+    return workers.isUp(node) ? standing(node).weight : Member.FULL_WEIGHT;
   }
 
   /** Returns a node's share of copies, in the same terms. */
   int copyWeight(NodeId node) {
-    return weight(node) < SHEDS_COPIES ? SHEDS_COPIES : Member.FULL_WEIGHT;
+    return weight(node) < SHEDS_COPIES && !standing(node).warming
+        ? SHEDS_COPIES
+        : Member.FULL_WEIGHT;
   }
 
   /** Returns what leading a shard costs, in ordinary shards. */
@@ -58,42 +67,66 @@ final class Balance {
   }
 
   /**
-   * Changes a weight if the load calls for it, and returns why.
+   * Lowers the weight of a member that cannot keep up, and returns which.
    *
-   * @param calmNanos how long the generation has run, and so how settled the workers' figures are
+   * @param generationNanos how long the generation has run, and so how settled the figures are
    */
-  Optional<String> review(Placement placement, long calmNanos) {
-    List<NodeId> nodes = workers.up();
-    if (calmNanos < RELIEVE_AFTER_NANOS || nodes.size() < 2) {
-      return Optional.empty();
-    }
-    Comparator<NodeId> byBusy = Comparator.comparingDouble(this::busy);
-    NodeId busiest = Collections.max(nodes, byBusy);
-    if (busy(busiest) > SATURATED
-        && busy(busiest) > othersBusy(nodes, busiest) + MARGIN
-        && weight(busiest) > LEAST_WEIGHT) {
-      reweigh(
-          placement,
-          busiest,
-          Math.max(
-              LEAST_WEIGHT, (int) (weight(busiest) * Math.min(0.6, othersBusy(nodes, busiest)))));
-      return Optional.of(busiest + " cannot keep up");
-    }
-    Optional<NodeId> rested =
-        nodes.stream()
+  Optional<NodeId> relieve(Placement placement, long generationNanos) {
+    Optional<NodeId> busiest =
+        placement.memberNodes().stream()
+            .filter(workers::isUp)
+            .max(Comparator.comparingDouble(this::busy))
             .filter(node ->
-                weight(node) < Member.FULL_WEIGHT
-                    && busy(node) < Math.max(othersBusy(nodes, node), SATURATED - MARGIN) - MARGIN)
-            .min(byBusy)
-            .filter(_ -> calmNanos > RESTORE_AFTER_NANOS);
-    rested.ifPresent(node ->
-        reweigh(
-            placement, node, Math.min(Member.FULL_WEIGHT, weight(node) * 3 / 2 + LEAST_WEIGHT)));
-    return rested.map(node -> node + " has room again");
+                generationNanos > RELIEVE_AFTER_NANOS
+                    && weight(node) > LEAST_WEIGHT
+                    && !standing(node).warming)
+            .filter(node -> busy(node) > Math.max(SATURATED, othersBusy(node) + MARGIN));
+    busiest.ifPresent(node ->
+        reweigh(placement, node, (int) (weight(node) * Math.min(0.6, othersBusy(node))), false));
+    return busiest;
   }
 
-  private void reweigh(Placement placement, NodeId node, int weight) {
-    weights.put(node, weight);
+  /** Raises the weight of a node that has room, and returns which. */
+  Optional<NodeId> restore(Placement placement, long generationNanos) {
+    for (NodeId node : workers.up()) {
+      Standing standing = standing(node);
+      boolean due =
+          standing.warming
+              ? generationNanos > WARM_AFTER_NANOS && placement.memberNodes().contains(node)
+              : generationNanos > RESTORE_AFTER_NANOS;
+      if (due
+          && standing.weight < Member.FULL_WEIGHT
+          && busy(node) < Math.max(othersBusy(node), SATURATED - MARGIN) - MARGIN) {
+        reweigh(
+            placement,
+            node,
+            standing.warming ? standing.weight * 3 : standing.weight * 3 / 2 + LEAST_WEIGHT,
+            standing.warming);
+        return Optional.of(node);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Standing standing(NodeId node) {
+    long incarnation = workers.status(node).incarnation();
+    Standing known = standings.get(node);
+    if (known == null || known.incarnation != incarnation) {
+      boolean warming =
+          workers.up().stream().anyMatch(other -> !other.equals(node) && busy(other) > IDLE);
+      known = new Standing(incarnation, warming ? NEWCOMER_WEIGHT : Member.FULL_WEIGHT, warming);
+      standings.put(node, known);
+    }
+    return known;
+  }
+
+  private void reweigh(Placement placement, NodeId node, int weight, boolean warming) {
+    standings.put(
+        node,
+        new Standing(
+            standing(node).incarnation,
+            Math.clamp(weight, LEAST_WEIGHT, Member.FULL_WEIGHT),
+            warming && weight < Member.FULL_WEIGHT));
     hotShards.clear();
     for (NodeId member : placement.memberNodes()) {
       ToCoordinator.Work work = workers.work(member, placement.generation());
@@ -107,11 +140,11 @@ final class Balance {
     return workers.status(node).strain().busy();
   }
 
-  private double othersBusy(List<NodeId> nodes, NodeId but) {
-    return nodes.stream()
+  private double othersBusy(NodeId but) {
+    return workers.up().stream()
         .filter(node -> !node.equals(but))
         .mapToDouble(this::busy)
         .average()
-        .orElseThrow();
+        .orElse(1);
   }
 }

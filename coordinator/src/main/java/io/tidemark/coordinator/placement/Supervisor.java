@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.placement;
 
+import io.tidemark.connectors.SourceReader;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Placement.Member;
 import io.tidemark.protocol.ShardPlacement;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -39,6 +41,11 @@ public final class Supervisor {
 
   /** After a restart of the cluster, a short wait for slow starters saves catching them up. */
   private static final Duration START_GRACE = Duration.ofSeconds(5);
+
+  /** While sources trail by this much, a handover that is not urgent waits, up to the grace. */
+  private static final Duration TRAILING = Duration.ofMillis(700);
+
+  private static final Duration CATCH_UP_GRACE = Duration.ofSeconds(20);
 
   private final Clock clock;
   private final Workers workers;
@@ -127,9 +134,17 @@ public final class Supervisor {
 
   /** Returns why a new generation would spread the work better, if it would. */
   public Optional<String> wantsHandover(Placement placement, long generationNanos) {
+    Optional<NodeId> relieved = balance.relieve(placement, generationNanos);
+    if (relieved.isPresent()) {
+      return Optional.of(relieved.get() + " cannot keep up");
+    }
+    if (isCatchingUp(placement) && generationNanos < CATCH_UP_GRACE.toNanos()) {
+      return Optional.empty();
+    }
     List<NodeId> leaders = placement.shards().stream().map(ShardPlacement::leader).toList();
     return balance
-        .review(placement, generationNanos)
+        .restore(placement, generationNanos)
+        .map(node -> node + " has room for more")
         .or(() ->
             chooseLeaders(placement.shards()).equals(leaders)
                 ? Optional.empty()
@@ -188,6 +203,15 @@ public final class Supervisor {
     return placement.shards().stream()
         .flatMap(shard -> shard.inSync().stream())
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private boolean isCatchingUp(Placement placement) {
+    long recentMillis = clock.wallMillis() - TRAILING.toMillis();
+    return placement.memberNodes().stream()
+        .map(node -> workers.work(node, placement.generation()))
+        .filter(Objects::nonNull)
+        .flatMap(work -> work.oldestUnreadMillis().values().stream())
+        .anyMatch(oldest -> oldest != SourceReader.Backlog.UNKNOWN && oldest < recentMillis);
   }
 
   private @Nullable Placement form() {

@@ -7,7 +7,9 @@ import io.tidemark.protocol.ToCoordinator.Holding;
 import io.tidemark.protocol.ToCoordinator.Strain;
 import io.tidemark.protocol.ToCoordinator.Work;
 import io.tidemark.protocol.ToCoordinator.WorkerStatus;
+import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.BitSet;
@@ -25,13 +27,20 @@ public final class Workers {
   /** A node that has been silent for this long is treated as failed. */
   public static final Duration SILENCE = Duration.ofSeconds(1);
 
+  /**
+   * One that has missed a few heartbeats and takes no connections has died, and is not waited for.
+   */
+  private static final long QUIET_NANOS = Duration.ofMillis(150).toNanos();
+
   private final Clock clock;
+  private final Network network;
   private final SortedMap<NodeId, Heard> heard = new TreeMap<>();
 
   private record Heard(WorkerStatus status, long atNanos) {}
 
-  public Workers(Clock clock) {
+  public Workers(Clock clock, Network network) {
     this.clock = clock;
+    this.network = network;
   }
 
   /** Takes a status unless a later one overtook it. */
@@ -60,7 +69,16 @@ public final class Workers {
 
   public boolean isHeard(NodeId node) {
     Heard last = heard.get(node);
-    return last != null && clock.nanos() - last.atNanos < SILENCE.toNanos();
+    long silentNanos = last == null ? Long.MAX_VALUE : clock.nanos() - last.atNanos;
+    return silentNanos < QUIET_NANOS
+        || (silentNanos < SILENCE.toNanos() && !network.isUnreachable(node, Channel.WORKER));
+  }
+
+  /** Returns the nodes whose heartbeat is late. A message to one shows whether it still listens. */
+  public List<NodeId> late() {
+    return up().stream()
+        .filter(node -> clock.nanos() - requireNonNull(heard.get(node)).atNanos > QUIET_NANOS / 2)
+        .toList();
   }
 
   public boolean isUp(NodeId node) {

@@ -36,7 +36,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final Shortcut shortcut;
   private final BiConsumer<End, String> onEnd;
   private @Nullable ChannelHandlerContext context;
-  private boolean welcomed;
+  private volatile boolean welcomed;
   private boolean ended;
   private volatile boolean awaitingReceipt = true;
   private boolean writing;
@@ -177,6 +177,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     if (expectsReceipt && ++silentTicks * TICK_MILLIS > patience.toMillis()) {
       close("the peer has read nothing for " + patience.toMillis() + " ms");
     }
+  }
+
+  boolean isWelcomed() {
+    return welcomed;
   }
 
   private void end(End end, String reason) {

@@ -24,6 +24,7 @@ final class Link {
   private final AtomicBoolean overflowing = new AtomicBoolean();
   private Address address;
   private volatile @Nullable Connection connection;
+  private volatile boolean lastAttemptFailed;
   private boolean resting;
   private String lastFailure = "";
 
@@ -62,6 +63,12 @@ final class Link {
     });
   }
 
+  /** Safe from any thread. */
+  boolean isUnreachable() {
+    Connection current = connection;
+    return lastAttemptFailed && (current == null || !current.isWelcomed());
+  }
+
   private void flush() {
     flushDue.set(false);
     if (connection != null) {
@@ -86,6 +93,7 @@ final class Link {
   }
 
   private void ended(Address target, Connection.End end, String reason) {
+    lastAttemptFailed = end != Connection.End.BROKEN;
     connection = null;
     if (end == Connection.End.BROKEN || !target.equals(address)) {
       outbox.rewind();

@@ -89,6 +89,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public boolean isUnreachable(NodeId node, Channel channel) {
+    Peer peer = peers.get(node);
+    return peer != null && !node.equals(self) && peer.link(channel).isUnreachable();
+  }
+
+  @Override
   public <M> void listen(
       Channel channel, Class<M> type, Executor executor, BiConsumer<NodeId, M> receiver) {
     receivers.add(channel, type, executor, receiver);
