@@ -25,6 +25,9 @@ public interface Cluster {
    */
   void confirm(Executor executor, Confirmation callback);
 
+  /** Returns how much room ingest leaves for queries at present. */
+  Pressure pressure();
+
   /** Returns a pinned epoch. */
   CompletableFuture<Snapshot> pinned(long epoch);
 

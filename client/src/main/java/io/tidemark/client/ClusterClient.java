@@ -52,6 +52,7 @@ public final class ClusterClient implements Cluster {
   private final Loop loop;
   private final EpochFeed feed;
   private final Confirmer confirmer;
+  private final PressureGauge gauge;
   private final ReadRouter reads;
   private final Lease lease;
   private final Visibility visibility;
@@ -69,7 +70,8 @@ public final class ClusterClient implements Cluster {
     feed = new EpochFeed(platform.network(), this::snapshotOf);
     lease = new Lease(platform, coordinators, feed);
     confirmer = new Confirmer(platform, loop, coordinators, feed, lease);
-    reads = new ReadRouter(platform, feed);
+    gauge = new PressureGauge(platform.clock());
+    reads = new ReadRouter(platform, feed, gauge);
 
     visibility = new Visibility(platform.clock(), loop, feed, confirmer);
     commands = new Requester(platform, Duration.ofMillis(300));
@@ -107,6 +109,11 @@ public final class ClusterClient implements Cluster {
   @Override
   public void confirm(Executor executor, Confirmation callback) {
     confirmer.confirm(executor, callback);
+  }
+
+  @Override
+  public Pressure pressure() {
+    return gauge.pressure();
   }
 
   @Override
@@ -294,6 +301,7 @@ public final class ClusterClient implements Cluster {
     EpochSnapshot newest = feed.newest();
     if (newest != null) {
       pinned.keySet().retainAll(newest.pinned());
+      gauge.observe(newest.sources());
     }
   }
 

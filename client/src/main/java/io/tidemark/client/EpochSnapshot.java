@@ -14,6 +14,7 @@ import io.tidemark.types.Stamp;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +112,10 @@ final class EpochSnapshot implements Snapshot {
   /** Returns the epochs that users had pinned when this one was announced. */
   List<Long> pinned() {
     return heard.pinned();
+  }
+
+  Map<RelationId, SourceProgress> sources() {
+    return heard.epoch().sources();
   }
 
   /** Returns whether the tables hold an event. */

@@ -37,6 +37,8 @@ final class ReadRouter {
   private final Network network;
   private final Clock clock;
   private final EpochFeed feed;
+  private final PressureGauge gauge;
+  private final ScanQueue scans;
   private final AtomicLong ids;
   private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
 
@@ -54,17 +56,26 @@ final class ReadRouter {
     }
   }
 
-  ReadRouter(Platform platform, EpochFeed feed) {
+  ReadRouter(Platform platform, EpochFeed feed, PressureGauge gauge) {
     this.network = platform.network();
     this.clock = platform.clock();
     this.feed = feed;
+    this.gauge = gauge;
+    this.scans = new ScanQueue(feed::placement);
     this.ids = new AtomicLong(platform.newRandom().nextLong());
   }
 
   CompletableFuture<byte[]> read(Stamp stamp, int shard, byte[] request, boolean bulk) {
+    return bulk
+        ? scans.add(() -> start(stamp, shard, request, true))
+        : start(stamp, shard, request, false);
+  }
+
+  private CompletableFuture<byte[]> start(Stamp stamp, int shard, byte[] request, boolean bulk) {
+    boolean behind = bulk && gauge.pressure() != Pressure.NONE;
     Pending read =
         new Pending(
-            new ShardRequest.Read(ids.incrementAndGet(), stamp, shard, bulk, request),
+            new ShardRequest.Read(ids.incrementAndGet(), stamp, shard, bulk, behind, request),
             clock.nanos());
     pending.put(read.read.id(), read);
     askNext(read);
@@ -72,6 +83,9 @@ final class ReadRouter {
   }
 
   void receive(ShardResponse.Answer answer) {
+    if (answer.strained()) {
+      gauge.workerIsStrained();
+    }
     Pending read = pending.remove(answer.id());
     if (read != null) {
       Outcomes.complete(read.result, answer.outcome());

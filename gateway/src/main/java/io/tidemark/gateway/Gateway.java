@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
@@ -17,7 +18,11 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.client.Cluster;
+import io.tidemark.gateway.admission.Admission;
+import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.gateway.admission.Turns;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.session.Services;
 import io.tidemark.gateway.wire.Connection;
@@ -57,8 +62,9 @@ public final class Gateway implements AutoCloseable {
   private Gateway(
       Cluster cluster,
       InetSocketAddress address,
-      int threads,
+      GatewayLimits limits,
       Consumer<Relation.Source> validateSource) {
+    int threads = limits.threads();
     boolean epoll = Epoll.isAvailable();
     loops =
         new MultiThreadIoEventLoopGroup(
@@ -79,9 +85,23 @@ public final class Gateway implements AutoCloseable {
             CompletableFuture.runAsync(
                 () -> validateSource.accept(source), Thread::startVirtualThread);
     Map<Executor, Services> services = new HashMap<>();
-    loops.forEach(loop ->
-        services.put(
-            loop, new Services(cluster, new PlanCache(background), background, validation)));
+    Capacity capacity = new Capacity(limits.memoryBytes(), limits.scans());
+    for (EventExecutor executor : loops) {
+      EventLoop loop = (EventLoop) executor;
+      Admission admission =
+          new Admission(loop, cluster::pressure, limits.cpusWhileBehind() / threads);
+      Turns turns = new Turns(loop, cluster::pressure);
+      services.put(
+          loop,
+          new Services(
+              cluster,
+              new PlanCache(background),
+              admission,
+              turns,
+              capacity,
+              background,
+              validation));
+    }
     listening =
         new ServerBootstrap()
             .group(loops)
@@ -109,9 +129,9 @@ public final class Gateway implements AutoCloseable {
   public static Gateway start(
       Cluster cluster,
       InetSocketAddress address,
-      int threads,
+      GatewayLimits limits,
       Consumer<Relation.Source> validateSource) {
-    Gateway gateway = new Gateway(cluster, address, threads, validateSource);
+    Gateway gateway = new Gateway(cluster, address, limits, validateSource);
     if (!gateway.listening.isSuccess()) {
       gateway.close();
       throw new UncheckedIOException(

@@ -1,6 +1,7 @@
 package io.tidemark.gateway;
 
 import io.tidemark.client.Cluster;
+import io.tidemark.client.Pressure;
 import io.tidemark.client.Snapshot;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.plan.Catalog;
@@ -45,10 +46,12 @@ final class FakeCluster implements Cluster {
   final List<byte[]> writes = new CopyOnWriteArrayList<>();
   final List<Statement.Ddl> ddl = new CopyOnWriteArrayList<>();
   final List<CompletableFuture<Void>> offsetWaits = new CopyOnWriteArrayList<>();
+  final List<CompletableFuture<byte[]>> reads = new CopyOnWriteArrayList<>();
   private final Map<Long, Snapshot> pins = new ConcurrentHashMap<>();
   volatile Catalog catalog = new Catalog(1, 1002, List.of(NUMBERS, NOTES));
   volatile int rowCount = 5;
   volatile Duration staleness = Duration.ZERO;
+  volatile Pressure pressure = Pressure.NONE;
   volatile boolean cutOff;
   volatile boolean shardsSilent;
   volatile CompletableFuture<Void> changeOutcome = CompletableFuture.completedFuture(null);
@@ -67,6 +70,11 @@ final class FakeCluster implements Cluster {
       Snapshot snapshot = new Epoch(epoch.incrementAndGet(), catalog);
       executor.execute(() -> callback.confirmed(snapshot));
     }
+  }
+
+  @Override
+  public Pressure pressure() {
+    return pressure;
   }
 
   @Override
@@ -169,7 +177,9 @@ final class FakeCluster implements Cluster {
 
     @Override
     public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
-      return new CompletableFuture<>();
+      CompletableFuture<byte[]> answer = new CompletableFuture<>();
+      reads.add(answer);
+      return answer;
     }
   }
 }

@@ -23,7 +23,7 @@ abstract class GatewayFixture {
   @BeforeEach
   void start() throws IOException {
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    gateway = Gateway.start(cluster, anyPort, 1, GatewayFixture::validate);
+    gateway = Gateway.start(cluster, anyPort, limits(), GatewayFixture::validate);
     client = connect();
   }
 
@@ -32,6 +32,10 @@ abstract class GatewayFixture {
     client.close();
     until(() -> cluster.holds.get() == 0);
     gateway.close();
+  }
+
+  GatewayLimits limits() {
+    return GatewayLimits.of(1, false);
   }
 
   WireClient connect() throws IOException {

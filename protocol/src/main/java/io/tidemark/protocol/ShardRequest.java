@@ -6,8 +6,13 @@ import io.tidemark.types.Stamp;
 /** Messages from gateways to workers. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface ShardRequest {
-  /** Reads one shard at exactly one committed epoch. */
-  record Read(long id, Stamp stamp, int shard, boolean bulk, byte[] request)
+  /**
+   * Reads one shard at exactly one committed epoch.
+   *
+   * @param bulk whether it is a page of a scan
+   * @param behind whether the gateway sees ingest trailing its sources
+   */
+  record Read(long id, Stamp stamp, int shard, boolean bulk, boolean behind, byte[] request)
       implements ShardRequest {}
 
   /** A transaction's writes, for the leader of the shard that holds users' tables. */

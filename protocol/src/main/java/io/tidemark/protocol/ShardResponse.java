@@ -5,8 +5,12 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 /** Workers' answers to a {@link ShardRequest}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface ShardResponse {
-  /** The result of a read. */
-  record Answer(long id, Outcome outcome) implements ShardResponse {}
+  /**
+   * The result of a read.
+   *
+   * @param strained whether the worker gets more point reads than its budget allows
+   */
+  record Answer(long id, Outcome outcome, boolean strained) implements ShardResponse {}
 
   /**
    * This copy cannot answer at that epoch. Another may.

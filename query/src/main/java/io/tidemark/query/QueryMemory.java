@@ -37,6 +37,11 @@ public final class QueryMemory {
                   + " changes; narrow it, add a LIMIT, or use a materialized view")
               .formatted(queryLimitBytes >> 20));
     }
+    resizeBuffers(fromBytes, toBytes);
+  }
+
+  /** Works as {@link #resize} does, for memory that does not grow with the size of a query. */
+  public void resizeBuffers(long fromBytes, long toBytes) {
     long growth = toBytes - fromBytes;
     if (usedBytes.addAndGet(growth) > totalLimitBytes && growth > 0) {
       usedBytes.addAndGet(-growth);

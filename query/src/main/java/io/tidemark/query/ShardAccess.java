@@ -14,7 +14,7 @@ public interface ShardAccess {
   /**
    * Has some copy of the shard run a request through {@link ShardRequests#read}. Other copies are
    * tried if one fails or is slow, so a request may run more than once. The future completes on any
-   * thread, and fails with {@link SqlException}.
+   * thread, and fails with {@link SqlException}. Cancel it if the answer is no longer needed.
    *
    * @param bulk whether the request scans, so that it must not delay point reads
    */

@@ -8,6 +8,7 @@ import io.tidemark.query.write.PendingWrites;
 import io.tidemark.types.Batch;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 
 /**
  * Gathers writes at a gateway into one request for {@link ShardRequests#write}. Until that is sent
@@ -24,8 +25,14 @@ public interface Transaction {
    */
   int MAX_REQUEST_BYTES = 64 << 20;
 
-  static Transaction begin() {
-    return new PendingWrites();
+  /**
+   * Starts a transaction.
+   *
+   * @param memory is told, on any thread, how many bytes the writes take, and may throw to refuse
+   *     them
+   */
+  static Transaction begin(LongConsumer memory) {
+    return new PendingWrites(memory);
   }
 
   /**
@@ -33,8 +40,12 @@ public interface Transaction {
    * run on the latest state and cannot conflict. {@link #rowCount} gives the statement's count.
    */
   static CompletableFuture<byte[]> autocommit(
-      Statement.Write write, Catalog catalog, QueryContext context, Executor executor) {
-    return PendingWrites.requestFor(write, catalog, context, executor);
+      Statement.Write write,
+      Catalog catalog,
+      QueryContext context,
+      Executor executor,
+      LongConsumer memory) {
+    return PendingWrites.requestFor(write, catalog, context, executor, memory);
   }
 
   /** Returns how many rows a request changed, given its result. */

@@ -93,7 +93,8 @@ final class Client {
             (Statement.Write) bound.statement(),
             database.catalog(),
             context(bound, access, parameters),
-            access::defer));
+            access::defer,
+            _ -> {}));
   }
 
   long write(Transaction transaction, String sql, String... parameters) {

@@ -108,7 +108,7 @@ class MarrowgateTest {
             client.query(
                 "SELECT sum(units) FROM seller_revenue JOIN top_sellers USING (seller_id)"))
         .containsExactly("8");
-    assertThat(client.access.bulkRequests).isOne();
+    assertThat(client.access.bulkRequests).isZero();
   }
 
   @Test

@@ -63,7 +63,7 @@ class PostgresAgreesTest {
   }
 
   private void compareTransaction(List<String> writes) throws SQLException {
-    Transaction transaction = Transaction.begin();
+    Transaction transaction = Transaction.begin(_ -> {});
     postgres.execute("BEGIN");
     for (String write : writes) {
       Object expected = expectedOutcome(write);

@@ -23,7 +23,7 @@ class WritesTest {
               CREATE MATERIALIZED VIEW total AS SELECT sum(n) AS n FROM stock;
               """);
   private final Client client = new Client(database);
-  private final Transaction transaction = Transaction.begin();
+  private final Transaction transaction = Transaction.begin(_ -> {});
 
   @BeforeEach
   void stockTwoItems() {
@@ -114,7 +114,8 @@ class WritesTest {
   @Test
   void aTakenKeyFailsTheStatementOrElseTheCommit() {
     assertThat(
-            failureOf(() -> client.write(Transaction.begin(), "INSERT INTO stock VALUES (1, 1)")))
+            failureOf(
+                () -> client.write(Transaction.begin(_ -> {}), "INSERT INTO stock VALUES (1, 1)")))
         .isEqualTo(SqlState.UNIQUE_VIOLATION);
     client.write(transaction, "INSERT INTO stock VALUES (3, 1)");
     client.write("INSERT INTO stock VALUES (3, 2)");
@@ -156,7 +157,7 @@ class WritesTest {
             "INSERT INTO notes SELECT n::text FROM stock UNION ALL SELECT note FROM notes")
         .cancel(false);
     client.access.deliverAll();
-    assertThat(client.access.bulkRequests).isOne();
+    assertThat(client.access.pointRequests + client.access.bulkRequests).isOne();
   }
 
   @Test

@@ -78,7 +78,8 @@ final class Session {
                 (Statement.Write) bind(sql, snapshot),
                 snapshot.catalog(),
                 context(snapshot, value),
-                loop))
+                loop,
+                _ -> {}))
         .thenCompose(cluster::write)
         .thenApply(Transaction::rowCount);
   }

@@ -5,6 +5,8 @@ import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
 import io.tidemark.query.ShardRequests;
 import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
 import io.tidemark.storage.EpochGone;
@@ -14,6 +16,10 @@ import io.tidemark.storage.StorageFailure;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,67 +29,97 @@ import org.slf4j.LoggerFactory;
 final class ReadServer {
   private static final Logger LOG = LoggerFactory.getLogger(ReadServer.class);
 
-  /** They mostly wait for the disk, which serves several reads at once. */
-  private static final int COLD_READ_THREADS = 8;
+  /** These threads mostly wait, and a disk serves several reads at once. */
+  private static final int DISK_READERS = 8;
 
   private final Network network;
+  private final Clock clock;
   private final ShardRequests requests;
   private final Worker worker;
-  private final Pool scans;
-  private final Pool coldReads;
+  private final ReadBudget budget;
+  private final ReadQueue scans;
+  private final ReadQueue coldReads;
 
-  ReadServer(Platform platform, ShardRequests requests, Worker worker, int lanes) {
+  ReadServer(Platform platform, ShardRequests requests, Worker worker, int cpus) {
     this.network = platform.network();
+    this.clock = platform.clock();
     this.requests = requests;
     this.worker = worker;
-    this.scans = new Pool(lanes, i -> platform.newBulkLoop("scan-" + i));
-    this.coldReads = new Pool(COLD_READ_THREADS, i -> platform.newLoop("cold-read-" + i));
+    budget = new ReadBudget(cpus, clock.nanos());
+    scans = queue(cpus, i -> platform.newBulkLoop("scan-" + i));
+    coldReads = queue(DISK_READERS, i -> platform.newLoop("cold-read-" + i));
   }
 
-  /** Runs a point read in place unless it needs the disk. Scans yield to everything else. */
+  /**
+   * Runs a point read in place if its rows are in memory. A scan goes to threads that yield to
+   * everything else.
+   */
   void receive(NodeId gateway, ShardRequest.Read read) {
     if (read.bulk()) {
       enqueue(scans, gateway, read);
       return;
     }
+    long startNanos = clock.nanos();
     try {
-      network.send(gateway, Channel.RESPONSE, answer(read, false));
+      respond(gateway, answer(read, ShardReader::inMemory, budget.isOverdrawn(startNanos)));
     } catch (NotInMemory e) {
       enqueue(coldReads, gateway, read);
     }
+    budget.spend(startNanos, clock.nanos());
   }
 
-  private void enqueue(Pool pool, NodeId gateway, ShardRequest.Read read) {
-    if (!pool.offer(() -> network.send(gateway, Channel.RESPONSE, answer(read, true)))) {
-      Outcome refusal =
-          new Outcome.Failed(
-              SqlState.INSUFFICIENT_RESOURCES, "too many reads are waiting; try again later");
-      network.send(gateway, Channel.RESPONSE, new ShardResponse.Answer(read.id(), refusal));
+  private ReadQueue queue(int threads, IntFunction<Loop> loops) {
+    return new ReadQueue(clock, IntStream.range(0, threads).mapToObj(loops).toList());
+  }
+
+  private void enqueue(ReadQueue queue, NodeId gateway, ShardRequest.Read read) {
+    Runnable job = () -> respond(gateway, answer(read, UnaryOperator.identity(), false));
+    if (queue.offer(job, read.bulk() && read.behind())) {
+      return;
     }
+    // A scan may have come a long way, so it tries another copy, or this one later.
+    Outcome refusal =
+        new Outcome.Failed(
+            SqlState.INSUFFICIENT_RESOURCES, "too many reads wait for a disk; try again later");
+    respond(
+        gateway,
+        read.bulk()
+            ? new ShardResponse.Miss(read.id(), false)
+            : new ShardResponse.Answer(read.id(), refusal, true));
   }
 
-  private ShardResponse answer(ShardRequest.Read read, boolean mayBlock) {
+  private void respond(NodeId gateway, ShardResponse response) {
+    network.send(gateway, Channel.RESPONSE, response);
+  }
+
+  private ShardResponse answer(
+      ShardRequest.Read read, UnaryOperator<ShardReader> manner, boolean strained) {
+    Outcome outcome = run(read, manner);
+    return outcome == null
+        ? new ShardResponse.Miss(read.id(), worker.isCollected(read.stamp().epoch()))
+        : new ShardResponse.Answer(read.id(), outcome, strained);
+  }
+
+  /** Returns null if this copy cannot answer. */
+  private @Nullable Outcome run(ShardRequest.Read read, UnaryOperator<ShardReader> manner) {
     try {
       ShardReader shard = worker.snapshot(read.shard(), read.stamp());
       if (shard != null) {
-        return new ShardResponse.Answer(
-            read.id(),
-            new Outcome.Done(requests.read(read.request(), mayBlock ? shard : shard.inMemory())));
+        return new Outcome.Done(requests.read(read.request(), manner.apply(shard)));
       }
     } catch (SqlException e) {
-      return new ShardResponse.Answer(read.id(), Outcome.Failed.of(e));
-    } catch (NotInMemory e) {
-      throw e;
+      return Outcome.Failed.of(e);
     } catch (EpochGone e) {
       LOG.debug("A read of shard {} at {} came too late", read.shard(), read.stamp());
     } catch (StorageFailure e) {
       worker.reportFailure(e);
+    } catch (NotInMemory e) {
+      throw e;
     } catch (RuntimeException e) {
       // A read changes nothing, so a bug in one need not stop the node.
       LOG.error("A read of shard {} failed", read.shard(), e);
-      return new ShardResponse.Answer(
-          read.id(), new Outcome.Failed(SqlState.INTERNAL_ERROR, e.toString()));
+      return new Outcome.Failed(SqlState.INTERNAL_ERROR, e.toString());
     }
-    return new ShardResponse.Miss(read.id(), worker.isCollected(read.stamp().epoch()));
+    return null;
   }
 }

@@ -25,10 +25,11 @@ final class Reads {
       throw SqlException.unsupported("a read after a write in the same transaction");
     }
     checkStaleness(query, snapshot, session.variables().current().maxStaleness());
+    if (query.scans()) {
+      planning.startScan();
+    }
     if (session.inBlock()) {
       session.transaction().keep(snapshot);
-    } else if (query.scans()) {
-      planning.holdEpoch();
     }
     return query.open(context(snapshot, parameters));
   }

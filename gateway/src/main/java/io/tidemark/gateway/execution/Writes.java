@@ -16,6 +16,7 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Runs INSERT, UPDATE, DELETE and COPY FROM. */
@@ -37,8 +38,11 @@ final class Writes {
     if (last && !session.inBlock() && !transaction.hasWritten()) {
       // On its own, a statement runs on the latest state and cannot conflict.
       planning.holdEpoch();
+      LongConsumer memory = transaction.memory();
       return Pending.afterCancellable(
-          startOn(background, () -> Transaction.autocommit(write, catalog, context, background)),
+          startOn(
+              background,
+              () -> Transaction.autocommit(write, catalog, context, background, memory)),
           request -> send(session, write, request));
     }
     transaction.keep(snapshot);

@@ -1,6 +1,7 @@
 package io.tidemark.gateway.planning;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.PreparedQuery;
 import io.tidemark.sql.BoundStatement;
@@ -15,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param columns those of its result, or null if it returns no rows
  * @param query yields its rows, if it is a SELECT or COPY TO
  * @param calls what it asks of the session before that, as {@code pin_epoch()} does
+ * @param usesShards whether it reads or writes stored rows
  */
 public record Plan(
     Statement statement,
     List<SqlType> parameterTypes,
     @Nullable List<Column> columns,
     @Nullable PreparedQuery query,
-    List<SessionCall> calls) {
+    List<SessionCall> calls,
+    boolean usesShards) {
 
   static Plan of(BoundStatement bound, Catalog catalog) {
     Statement statement = bound.statement();
@@ -30,15 +33,33 @@ public record Plan(
       case Statement.Query query -> {
         SessionCall.Extractor calls = new SessionCall.Extractor(catalog, types.size());
         PreparedQuery rest = PreparedQuery.prepare(calls.extractFrom(query), catalog);
-        yield new Plan(statement, types, query.columns(), rest, calls.found());
+        yield new Plan(
+            statement, types, query.columns(), rest, calls.found(), readsShards(rest, catalog));
       }
       case Statement.CopyOut copy ->
-          new Plan(statement, types, null, PreparedQuery.prepare(copy.query(), catalog), List.of());
+          new Plan(
+              statement,
+              types,
+              null,
+              PreparedQuery.prepare(copy.query(), catalog),
+              List.of(),
+              true);
       case Statement.Show show ->
           new Plan(
-              statement, types, List.of(new Column(show.name(), SqlType.TEXT)), null, List.of());
-      default -> new Plan(statement, types, null, null, List.of());
+              statement,
+              types,
+              List.of(new Column(show.name(), SqlType.TEXT)),
+              null,
+              List.of(),
+              false);
+      case Statement.Write _, Statement.CopyIn _ ->
+          new Plan(statement, types, null, null, List.of(), true);
+      default -> new Plan(statement, types, null, null, List.of(), false);
     };
+  }
+
+  private static boolean readsShards(PreparedQuery query, Catalog catalog) {
+    return query.reads().stream().anyMatch(id -> !(catalog.get(id) instanceof Relation.Virtual));
   }
 
   /** Returns whether the statement is the session's own affair, and so works without a cluster. */

@@ -25,6 +25,11 @@ public final class PlanCache {
     this.planners = planners;
   }
 
+  /** Returns whether a text is short enough to be kept and shared. */
+  public static boolean keeps(String sql) {
+    return sql.length() <= MAX_TEXT_LENGTH;
+  }
+
   /** Parses a text, with its constants lifted out where that is possible. */
   public SqlText parse(String sql, List<SqlType> declaredTypes) {
     Optional<Fingerprint> lifted = declaredTypes.isEmpty() ? Fingerprint.of(sql) : Optional.empty();
@@ -41,7 +46,7 @@ public final class PlanCache {
 
   private CompletableFuture<List<Template>> lookUp(String sql, List<SqlType> declaredTypes) {
     Key key = new Key(sql, declaredTypes);
-    if (sql.length() > MAX_TEXT_LENGTH) {
+    if (!keeps(sql)) {
       return startParsing(key);
     }
     CompletableFuture<List<Template>> statements = byRecency.get(key);

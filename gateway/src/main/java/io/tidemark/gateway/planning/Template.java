@@ -8,6 +8,7 @@ import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** One parsed statement and its latest plans. Sessions of one event loop share it. */
@@ -33,6 +34,14 @@ public final class Template {
   /** Returns the plan if the statement needs no catalog. */
   public @Nullable CompletableFuture<Plan> localPlan() {
     return localPlan;
+  }
+
+  /** Returns false if its latest plan touches no stored rows. */
+  boolean mayUseShards() {
+    return localPlan == null
+        && (latest == null
+            || latest.plan.state() != Future.State.SUCCESS
+            || latest.plan.resultNow().usesShards());
   }
 
   public CompletableFuture<Plan> planFor(Catalog catalog) {

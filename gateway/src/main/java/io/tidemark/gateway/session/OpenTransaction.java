@@ -1,9 +1,11 @@
 package io.tidemark.gateway.session;
 
 import io.tidemark.client.Snapshot;
+import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.Transaction;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,10 +13,16 @@ import org.jspecify.annotations.Nullable;
  * cluster, so to roll back is to close it.
  */
 public final class OpenTransaction implements AutoCloseable {
+  private final Capacity capacity;
+  private @Nullable WriteMemory memory;
   private @Nullable CompletableFuture<Snapshot> snapshot;
   private Snapshot.@Nullable Hold hold;
   private @Nullable Transaction writes;
   private Statement.@Nullable Ddl ddl;
+
+  OpenTransaction(Capacity capacity) {
+    this.capacity = capacity;
+  }
 
   /** Returns the transaction's epoch, once it has one. */
   public @Nullable CompletableFuture<Snapshot> snapshot() {
@@ -35,9 +43,17 @@ public final class OpenTransaction implements AutoCloseable {
 
   public Transaction writes() {
     if (writes == null) {
-      writes = Transaction.begin();
+      writes = Transaction.begin(memory());
     }
     return writes;
+  }
+
+  /** Returns what its writes are charged to. */
+  public LongConsumer memory() {
+    if (memory == null) {
+      memory = new WriteMemory(capacity);
+    }
+    return memory;
   }
 
   /** Returns the change to the catalog that COMMIT will make, if there is one. */
@@ -55,6 +71,10 @@ public final class OpenTransaction implements AutoCloseable {
     if (hold != null) {
       hold.close();
     }
+    if (memory != null) {
+      memory.close();
+    }
+    memory = null;
     snapshot = null;
     hold = null;
     writes = null;

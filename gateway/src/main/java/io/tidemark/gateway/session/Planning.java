@@ -26,6 +26,7 @@ public final class Planning implements AutoCloseable {
   private @Nullable CompletableFuture<Plan> plan;
   private Vector @Nullable [] constants;
   private Snapshot.@Nullable Hold hold;
+  private boolean scanning;
 
   public Planning(Session session, SqlText text, int index) {
     this.session = session;
@@ -91,8 +92,19 @@ public final class Planning implements AutoCloseable {
     }
   }
 
+  /** Takes one of the gateway's places for scans, and holds the epoch, until this is closed. */
+  public void startScan() {
+    session.services().capacity().startScan();
+    scanning = true;
+    holdEpoch();
+  }
+
   @Override
   public void close() {
+    if (scanning) {
+      scanning = false;
+      session.services().capacity().endScan();
+    }
     if (hold != null) {
       hold.close();
       hold = null;

@@ -1,22 +1,34 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.HashMap;
 import java.util.Map;
 
 /** A session's prepared statements by name. The unnamed one has the empty name. */
-public final class PreparedStatements {
+public final class PreparedStatements implements AutoCloseable {
   private static final int MAX_STATEMENTS = 10_000;
 
-  private final Map<String, Prepared> byName = new HashMap<>();
+  /** An application's connections prepare the same statements, and share what is made of them. */
+  private static final int SHARED_STATEMENTS = 32;
+
+  private record Entry(Prepared statement, long bytes) {}
+
+  private final Map<String, Entry> byName = new HashMap<>();
+  private final Capacity.Account memory;
+
+  PreparedStatements(Capacity capacity) {
+    memory = capacity.newAccount();
+  }
 
   public Prepared get(String name) {
-    Prepared statement = byName.get(name);
-    if (statement == null) {
+    Entry entry = byName.get(name);
+    if (entry == null) {
       throw missing(name);
     }
-    return statement;
+    return entry.statement;
   }
 
   /** Makes sure that a statement can take the name. */
@@ -34,22 +46,36 @@ public final class PreparedStatements {
     }
   }
 
+  /** Adds a statement under a name that {@link #makeRoomFor} has freed. */
   public void put(String name, Prepared statement) {
-    byName.put(name, statement);
+    String sql = statement.text().sql();
+    boolean shared = PlanCache.keeps(sql) && byName.size() < SHARED_STATEMENTS;
+    long bytes = shared ? 0 : TextMemory.of(sql);
+    memory.add(bytes);
+    byName.put(name, new Entry(statement, bytes));
   }
 
   public void close(String name) {
-    byName.remove(name);
-  }
-
-  public void deallocate(String name) {
-    if (byName.remove(name) == null) {
-      throw missing(name);
+    Entry entry = byName.remove(name);
+    if (entry != null) {
+      memory.add(-entry.bytes);
     }
   }
 
+  public void deallocate(String name) {
+    if (!byName.containsKey(name)) {
+      throw missing(name);
+    }
+    close(name);
+  }
+
   public void deallocateAll() {
-    byName.keySet().removeIf(name -> !name.isEmpty());
+    byName.keySet().stream().filter(name -> !name.isEmpty()).toList().forEach(this::close);
+  }
+
+  @Override
+  public void close() {
+    memory.clear();
   }
 
   private static SqlException missing(String name) {

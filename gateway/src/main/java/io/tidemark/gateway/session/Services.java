@@ -1,6 +1,9 @@
 package io.tidemark.gateway.session;
 
 import io.tidemark.client.Cluster;
+import io.tidemark.gateway.admission.Admission;
+import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.gateway.admission.Turns;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.plan.Relation;
 import java.util.concurrent.CompletableFuture;
@@ -16,5 +19,8 @@ import java.util.function.Function;
 public record Services(
     Cluster cluster,
     PlanCache plans,
+    Admission admission,
+    Turns turns,
+    Capacity capacity,
     Executor background,
     Function<Relation.Source, CompletableFuture<?>> validateSource) {}

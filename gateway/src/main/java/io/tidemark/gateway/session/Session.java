@@ -3,8 +3,14 @@ package io.tidemark.gateway.session;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Snapshot;
+import io.tidemark.gateway.admission.Admission;
+import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.gateway.planning.PlanCache;
+import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.Transaction;
+import io.tidemark.types.SqlType;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,9 +37,11 @@ public final class Session implements AutoCloseable {
   private final Confirmations confirmations;
   private final Changes changes;
   private final Variables variables;
-  private final PreparedStatements statements = new PreparedStatements();
-  private final OpenTransaction transaction = new OpenTransaction();
+  private final PreparedStatements statements;
+  private final OpenTransaction transaction;
+  private final Capacity.Account texts;
   private Status status = Status.IMPLICIT;
+  private boolean admitted;
 
   public Session(Services services, Waiter waiter, Settings settings) {
     this.services = services;
@@ -41,6 +49,9 @@ public final class Session implements AutoCloseable {
     confirmations = new Confirmations(services.cluster(), waiter);
     changes = new Changes(services);
     variables = new Variables(settings);
+    statements = new PreparedStatements(services.capacity());
+    transaction = new OpenTransaction(services.capacity());
+    texts = services.capacity().newAccount();
   }
 
   public Services services() {
@@ -77,6 +88,39 @@ public final class Session implements AutoCloseable {
 
   public boolean inBlock() {
     return status != Status.IMPLICIT;
+  }
+
+  /** Starts to parse a text. A long one is charged to the session until {@link #textDone}. */
+  public SqlText parse(String sql, List<SqlType> declaredTypes) {
+    if (!PlanCache.keeps(sql)) {
+      texts.set(TextMemory.of(sql));
+    }
+    return services.plans().parse(sql, declaredTypes);
+  }
+
+  public void textDone() {
+    texts.clear();
+  }
+
+  /**
+   * Returns whether a text may run. An overloaded gateway turns away the first statement of a
+   * transaction that would use the shards. What has begun goes on, and so do SET and system tables.
+   */
+  public boolean admit(SqlText text) {
+    if (admitted || transaction.snapshot() != null || status == Status.FAILED) {
+      return true;
+    }
+    Admission admission = services.admission();
+    if (admission.isRefusing() && !text.mayUseShards()) {
+      return true;
+    }
+    admitted = admission.admit();
+    return admitted;
+  }
+
+  /** Notes that the client has been told that the session is ready for more. */
+  public void ready() {
+    admitted = false;
   }
 
   /** Returns the epoch that the next statement sees. */
@@ -136,5 +180,7 @@ public final class Session implements AutoCloseable {
   @Override
   public void close() {
     rollBack();
+    textDone();
+    statements.close();
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.gateway.session;
 
 import io.netty.channel.EventLoop;
+import io.tidemark.gateway.admission.Turns;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,8 @@ import org.slf4j.LoggerFactory;
 /** The one thing that a session waits for. Its connection goes on when that is there. */
 public final class Waiter {
   private static final Logger LOG = LoggerFactory.getLogger(Waiter.class);
+
+  public static final CompletableFuture<?> NOW = CompletableFuture.completedFuture(true);
 
   private final EventLoop loop;
   private final Runnable resume;
@@ -74,8 +77,17 @@ public final class Waiter {
     }
   }
 
+  /** Waits for a future, and then for a turn among the loop's long statements. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void awaitTurn(CompletableFuture<?> future, Turns turns) {
+    // The same future may be awaited again before the turn of an abandoned wait has come.
+    CompletableFuture<?> turn = new CompletableFuture<>();
+    awaited = turn;
+    future.whenCompleteAsync((_, _) -> turns.execute(() -> arrived(turn)), loop);
+  }
+
   public void yieldToOthers() {
-    await(CompletableFuture.completedFuture(true));
+    await(NOW);
   }
 
   public void stopWaiting() {

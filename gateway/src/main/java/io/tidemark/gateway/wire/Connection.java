@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.session.Services;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Waiter;
@@ -25,7 +26,14 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(1);
 
+  /** The objects of a session and its socket, with an ordinary query under way. */
+  private static final int CONNECTION_BYTES = 3 << 10;
+
+  /** What may wait for a client that does not read, unless its rows are huge. */
+  private static final int BACKED_UP_BYTES = 160 << 10;
+
   private final Channel channel;
+  private final Capacity.Account memory;
   private final Services services;
   private final Registry registry;
   private final Inbox in = new Inbox();
@@ -36,12 +44,14 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private boolean driving;
   private boolean driveAgain;
   private boolean closing;
+  private long outputBytes;
 
   public Connection(Channel channel, Services services, Registry registry) {
     this.channel = channel;
     this.services = services;
     this.registry = registry;
     out = new Outbox(channel);
+    memory = services.capacity().newAccount();
   }
 
   @Override
@@ -76,6 +86,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
     in.release();
     out.release();
+    memory.clear();
   }
 
   @Override
@@ -135,10 +146,25 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
     out.flushIfWanted();
     in.releaseIfEmpty();
+    chargeMemory();
     boolean wantsInput = !closing && !in.isFull();
     if (channel.config().isAutoRead() != wantsInput) {
       channel.config().setAutoRead(wantsInput);
     }
+  }
+
+  /** Ends the connection if there is no room, since neither buffer can be given up otherwise. */
+  private void chargeMemory() {
+    if (closing) {
+      return;
+    }
+    if (!channel.isWritable()) {
+      outputBytes = Math.max(outputBytes, Math.max(BACKED_UP_BYTES, channel.bytesBeforeWritable()));
+    } else if (conversation == null || !conversation.isBusy()) {
+      // Not before, so that a slow stream that has got its room is never cut off for lack of it.
+      outputBytes = 0;
+    }
+    memory.set(CONNECTION_BYTES + in.extraBytes() + outputBytes);
   }
 
   private void start(Startup request) {
@@ -155,6 +181,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   private void connect(Startup.Connect request) {
     cancelStartupTimeout();
+    chargeMemory();
     cancelKey = registry.add(this);
     Waiter waiter = new Waiter(channel.eventLoop(), this::drive);
     Session session = new Session(services, waiter, request.settings());

@@ -1,6 +1,8 @@
 package io.tidemark.gateway.wire;
 
 import io.netty.channel.EventLoop;
+import io.tidemark.gateway.admission.Admission;
+import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
 import io.tidemark.gateway.session.Settings;
@@ -8,6 +10,7 @@ import io.tidemark.gateway.session.Waiter;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +43,11 @@ final class Conversation implements AutoCloseable {
     this.loop = loop;
     session = client.session();
     extended = new ExtendedQuery(client);
+  }
+
+  /** Returns whether a message is being handled. */
+  boolean isBusy() {
+    return task != null;
   }
 
   /** Returns whether the client has said goodbye. */
@@ -87,6 +95,7 @@ final class Conversation implements AutoCloseable {
     if (session.status() != Session.Status.IN_BLOCK) {
       extended.closePortals();
     }
+    session.ready();
     reportSettings();
     client.out().readyForQuery(session.status());
   }
@@ -124,13 +133,17 @@ final class Conversation implements AutoCloseable {
       return;
     }
     switch (type) {
-      case Message.BIND -> extended.bind(message);
+      case Message.BIND -> {
+        if (!extended.bind(message)) {
+          fail(Admission.REFUSAL);
+        }
+      }
       case Message.EXECUTE -> task = extended.execute(message);
       case Message.SYNC -> {
         skipping = false;
         task = new ImplicitCommit(session);
       }
-      case Message.QUERY -> task = new SimpleQuery(client, message.string());
+      case Message.QUERY -> query(session.parse(message.string(), List.of()));
       case Message.PARSE -> task = extended.parse(message);
       case Message.DESCRIBE -> extended.describe(message);
       case Message.CLOSE -> extended.close(message);
@@ -141,6 +154,14 @@ final class Conversation implements AutoCloseable {
       case Message.FUNCTION_CALL -> throw SqlException.unsupported("the function call protocol");
       default ->
           throw new Fatal(SqlState.PROTOCOL_VIOLATION, "invalid frontend message type " + type);
+    }
+  }
+
+  private void query(SqlText text) {
+    if (session.admit(text)) {
+      task = new SimpleQuery(client, text);
+    } else {
+      fail(Admission.REFUSAL);
     }
   }
 
@@ -170,6 +191,7 @@ final class Conversation implements AutoCloseable {
 
   private void endTask() {
     task = null;
+    session.textDone();
     if (timeout != null) {
       timeout.cancel(false);
       timeout = null;

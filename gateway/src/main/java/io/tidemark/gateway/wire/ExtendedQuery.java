@@ -1,5 +1,6 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.format.BinaryFormat;
 import io.tidemark.gateway.format.WireType;
 import io.tidemark.gateway.planning.Plan;
@@ -21,17 +22,20 @@ import java.util.Map;
 /** Handles Parse, Bind, Describe, Execute and Close, and keeps a connection's portals. */
 final class ExtendedQuery {
   private static final int MAX_PORTALS = 1000;
+  private static final int PORTAL_BYTES = 1024;
   private static final int NULL_LENGTH = -1;
   private static final byte STATEMENT = 'S';
   private static final byte PORTAL = 'P';
 
   private final Client client;
   private final Session session;
+  private final Capacity.Account memory;
   private final Map<String, Portal> portals = new HashMap<>(2);
 
   ExtendedQuery(Client client) {
     this.client = client;
     session = client.session();
+    memory = session.services().capacity().newAccount();
   }
 
   Task parse(Message message) {
@@ -41,13 +45,18 @@ final class ExtendedQuery {
     Arrays.setAll(declared, _ -> WireType.parameterType(message.int32()));
     message.end();
     session.statements().makeRoomFor(name);
-    SqlText text = session.services().plans().parse(sql, List.of(declared));
+    SqlText text = session.parse(sql, List.of(declared));
     return new Preparing(name, new Planning(session, text, 0));
   }
 
-  void bind(Message message) {
+  /** Returns false if the gateway is overloaded, which is too common to be worth an exception. */
+  boolean bind(Message message) {
+    int bytes = message.body().readableBytes();
     String name = message.string();
     Prepared statement = session.statements().get(message.string());
+    if (!session.admit(statement.text())) {
+      return false;
+    }
     Vector[] parameters = readParameters(message, statement.parameterTypes());
     Formats results = Formats.read(message);
     message.end();
@@ -55,8 +64,12 @@ final class ExtendedQuery {
       results.checkCovers(statement.columns().size(), "columns");
     }
     makeRoomForPortal(name);
-    portals.put(name, new Portal(client, statement, parameters, results));
+    // The usual portal is part of what every connection is charged.
+    long charge = name.isEmpty() && bytes < PORTAL_BYTES ? 0 : PORTAL_BYTES + (long) bytes;
+    memory.add(charge);
+    portals.put(name, new Portal(client, statement, parameters, results, charge));
     client.out().signal(Outbox.Signal.BIND_COMPLETE);
+    return true;
   }
 
   void describe(Message message) {
@@ -85,6 +98,7 @@ final class ExtendedQuery {
   void closePortals() {
     portals.forEach((_, portal) -> portal.close());
     portals.clear();
+    memory.clear();
   }
 
   private static boolean namesPortal(Message message) {
@@ -143,6 +157,7 @@ final class ExtendedQuery {
     Portal portal = portals.remove(name);
     if (portal != null) {
       portal.close();
+      memory.add(-portal.chargedBytes());
     }
   }
 
@@ -161,6 +176,7 @@ final class ExtendedQuery {
       if (!planning.advance()) {
         return false;
       }
+      session.textDone();
       session.statements().put(name, prepared());
       client.out().signal(Outbox.Signal.PARSE_COMPLETE);
       close();

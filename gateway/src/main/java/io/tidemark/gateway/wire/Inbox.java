@@ -13,6 +13,7 @@ final class Inbox {
   private static final int MAX_MESSAGE_BYTES = 64 << 20;
   private static final int MAX_STARTUP_BYTES = 10_000;
   private static final int READ_AHEAD_BYTES = 64 << 10;
+  private static final int USUAL_BYTES = 2048;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
   private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
@@ -70,6 +71,11 @@ final class Inbox {
   boolean isFull() {
     return bytes.readableBytes() > READ_AHEAD_BYTES
         && bytes.getInt(bytes.readerIndex() + 1) < bytes.readableBytes();
+  }
+
+  /** Returns the size of its buffer, unless that is as small as every connection needs. */
+  int extraBytes() {
+    return bytes.capacity() > USUAL_BYTES ? bytes.capacity() : 0;
   }
 
   void releaseIfEmpty() {

@@ -18,18 +18,25 @@ final class Portal implements Task {
   private final Prepared statement;
   private final Vector[] parameters;
   private final Formats formats;
+  private final long chargedBytes;
   private Planning planning;
   private @Nullable Running running;
   private long limit;
   private boolean finished;
   private boolean replanned;
 
-  Portal(Client client, Prepared statement, Vector[] parameters, Formats formats) {
+  Portal(
+      Client client, Prepared statement, Vector[] parameters, Formats formats, long chargedBytes) {
+    this.chargedBytes = chargedBytes;
     this.client = client;
     this.statement = statement;
     this.parameters = parameters;
     this.formats = formats;
     planning = new Planning(client.session(), statement.text(), 0);
+  }
+
+  long chargedBytes() {
+    return chargedBytes;
   }
 
   void describe() {

@@ -8,6 +8,8 @@ import io.tidemark.gateway.execution.CopyingOut;
 import io.tidemark.gateway.execution.Execution;
 import io.tidemark.gateway.execution.Executions;
 import io.tidemark.gateway.session.Planning;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.gateway.session.Waiter;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
@@ -16,11 +18,15 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Moves a started statement's rows and COPY data between it and the client. */
 final class Running implements AutoCloseable {
   private static final int ROWS_PER_TURN = 2048;
+
+  /** A statement that has had more turns than this lets all shorter ones go first. */
+  private static final int PROMPT_TURNS = 16;
 
   /** How far a statement has come. */
   enum Progress {
@@ -39,6 +45,7 @@ final class Running implements AutoCloseable {
   private @Nullable Batch batch;
   private int row;
   private long rowsSent;
+  private long turns;
 
   Running(Client client, Planning planning, Vector[] parameters, Formats formats, boolean last) {
     this.client = client;
@@ -74,7 +81,7 @@ final class Running implements AutoCloseable {
             row = 0;
           }
           case Step.Wait wait -> {
-            client.session().waiter().await(wait.ready());
+            await(wait.ready());
             return Progress.BLOCKED;
           }
           case Step.Done _ -> {
@@ -90,7 +97,7 @@ final class Running implements AutoCloseable {
         return Progress.BLOCKED;
       }
       if (sentThisTurn == ROWS_PER_TURN) {
-        client.session().waiter().yieldToOthers();
+        await(Waiter.NOW);
         return Progress.BLOCKED;
       }
       send(requireNonNull(batch));
@@ -104,6 +111,18 @@ final class Running implements AutoCloseable {
   @Override
   public void close() {
     execution.close();
+  }
+
+  private void await(CompletableFuture<?> ready) {
+
+    Session session = client.session();
+    if (++turns > PROMPT_TURNS) {
+      // The next turn may be long in coming.
+      planning.holdEpoch();
+      session.waiter().awaitTurn(ready, session.services().turns());
+    } else {
+      session.waiter().await(ready);
+    }
   }
 
   private void send(Batch rows) {

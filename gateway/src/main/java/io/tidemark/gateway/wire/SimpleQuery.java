@@ -3,12 +3,11 @@ package io.tidemark.gateway.wire;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.planning.Plan;
+import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.session.Planning;
-import io.tidemark.gateway.session.Session;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statements of a Query message, one after the other. */
@@ -22,10 +21,9 @@ final class SimpleQuery implements Task {
   private @Nullable ImplicitCommit commit;
   private @Nullable String lastTag;
 
-  SimpleQuery(Client client, String sql) {
+  SimpleQuery(Client client, SqlText text) {
     this.client = client;
-    Session session = client.session();
-    planning = new Planning(session, session.services().plans().parse(sql, List.of()), 0);
+    planning = new Planning(client.session(), text, 0);
   }
 
   @Override

@@ -35,6 +35,7 @@ public final class Execution {
 
   private final QueryMemory memory;
   private final List<Reservation> reservations = new ArrayList<>();
+  private final List<Runnable> endings = new ArrayList<>();
   private final LongVector time = new LongVector();
   private final LongVector epoch = new LongVector();
   private @Nullable QueryContext context;
@@ -92,8 +93,14 @@ public final class Execution {
     return run;
   }
 
+  /** Has the action run at the end of every run. */
+  public void atEachEnd(Runnable action) {
+    endings.add(action);
+  }
+
   /** Ends the run, and returns whether the tree is small enough to keep for another. */
   public boolean end() {
+    endings.forEach(Runnable::run);
     context = null;
     outerRows = null;
     usedBytes = 0;
@@ -133,6 +140,10 @@ public final class Execution {
 
   public boolean shouldYield() {
     return work >= turnEnd;
+  }
+
+  public QueryMemory memory() {
+    return memory;
   }
 
   public Reservation newReservation() {

@@ -10,11 +10,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fragment an encoded {@link Fragment}
  * @param after the last stored key of the previous page, or null at the start
+ * @param small whether the page must take no longer than a point read may
  */
-public record PageRequest(byte[] fragment, byte[] bindings, byte @Nullable [] after) {
+public record PageRequest(
+    byte[] fragment, byte[] bindings, byte @Nullable [] after, boolean small) {
   /** Reads a request whose kind has been read. */
   public static PageRequest decode(WireReader in) {
-    return new PageRequest(in.readBytes(), in.readBytes(), in.readOptionalBytes());
+    return new PageRequest(
+        in.readBytes(), in.readBytes(), in.readOptionalBytes(), in.readBoolean());
   }
 
   /**
@@ -32,6 +35,7 @@ public record PageRequest(byte[] fragment, byte[] bindings, byte @Nullable [] af
         .writeBytes(fragment)
         .writeBytes(bindings)
         .writeBytes(after)
+        .writeBoolean(small)
         .toBytes();
   }
 }

@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardScan implements RowSource {
   private static final int MAX_IN_FLIGHT = 12;
+
+  /** Fewer pages are asked for if they are large, since a slow client makes them wait here. */
+  private static final int BYTES_IN_FLIGHT = 1 << 20;
+
   private static final int WORK_PER_PAGE = 256;
   private static final int BYTES_PER_WORK_UNIT = 8;
 
@@ -33,6 +37,7 @@ public final class ShardScan implements RowSource {
   private final int[] sent;
   private final Vector[] columns;
   private final Deque<PendingRead> inFlight = new ArrayDeque<>();
+  private long heldBytes;
   private byte[] bindings = new byte[0];
   private int nextShard;
   private int endShard;
@@ -49,6 +54,8 @@ public final class ShardScan implements RowSource {
     this.codec = RowCodec.of(shape.types(), shape.neededColumns());
     this.sent = shape.needed().stream().toArray();
     this.columns = Batch.vectorsOf(shape.types());
+
+    execution.atEachEnd(this::cancelPages);
   }
 
   /** Returns the factory of scans of all shards, or of the singleton shard alone. */
@@ -60,7 +67,7 @@ public final class ShardScan implements RowSource {
   @Override
   public void open() {
     bindings = Bindings.encode(fragment.parameters(), execution.context());
-    inFlight.clear();
+    cancelPages();
     nextShard = singleton ? Dataflow.SINGLETON_SHARD : 0;
     endShard = singleton ? nextShard + 1 : execution.context().shards().shardCount();
     window = 1;
@@ -73,6 +80,7 @@ public final class ShardScan implements RowSource {
         ask(nextShard++, null);
       }
       if (inFlight.isEmpty()) {
+        hold(0);
         return Step.DONE;
       }
       if (!inFlight.getFirst().answer().isDone()) {
@@ -88,15 +96,32 @@ public final class ShardScan implements RowSource {
     }
   }
 
+  private void cancelPages() {
+    inFlight.forEach(read -> read.answer().cancel(false));
+    inFlight.clear();
+    hold(0);
+  }
+
+  private void hold(long bytes) {
+    if (bytes != heldBytes) {
+      execution.memory().resizeBuffers(heldBytes, bytes);
+      heldBytes = bytes;
+    }
+  }
+
   private void ask(int shard, byte @Nullable [] after) {
-    byte[] request = new PageRequest(encodedFragment, bindings, after).encode();
-    inFlight.add(new PendingRead(shard, execution.context().shards().read(shard, request, true)));
+    // A table of one shard is mostly tiny, and reading it should not wait behind full scans.
+    boolean small = singleton && after == null;
+    byte[] request = new PageRequest(encodedFragment, bindings, after, small).encode();
+    inFlight.add(new PendingRead(shard, execution.context().shards().read(shard, request, !small)));
   }
 
   private Batch take(PendingRead read) {
     byte[] answer = Futures.resultOf(read.answer());
     execution.spend(WORK_PER_PAGE + answer.length / BYTES_PER_WORK_UNIT);
-    window = Math.min(window + 1, MAX_IN_FLIGHT);
+    window = Math.min(window + 1, Math.clamp(BYTES_IN_FLIGHT / answer.length, 1, MAX_IN_FLIGHT));
+    // Besides those in flight, one page is being decoded and another is being used.
+    hold((Math.max(window, inFlight.size() + 1) + 2L) * answer.length);
     WireReader in = new WireReader(answer);
     byte[] lastKey = in.readOptionalBytes();
     if (lastKey != null) {

@@ -29,6 +29,7 @@ final class PageReader implements RowSource {
   private final BytesVector values = new BytesVector();
   private @Nullable ShardReader shard;
   private byte @Nullable [] lastKey;
+  private boolean small;
   private int chunkRows;
   private int rowsLeft;
   private int bytesLeft;
@@ -40,7 +41,8 @@ final class PageReader implements RowSource {
   }
 
   /** Says where the next run reads. */
-  void seek(ShardReader newShard, byte @Nullable [] after) {
+  void seek(ShardReader newShard, byte @Nullable [] after, boolean smallPage) {
+    small = smallPage;
     shard = newShard;
     lastKey = after;
   }
@@ -58,7 +60,7 @@ final class PageReader implements RowSource {
   @Override
   public void open() {
     chunkRows = FIRST_CHUNK_ROWS;
-    rowsLeft = MAX_PAGE_ROWS;
+    rowsLeft = small ? FIRST_CHUNK_ROWS : MAX_PAGE_ROWS;
     bytesLeft = MAX_PAGE_BYTES;
   }
 

@@ -42,7 +42,7 @@ final class PageRunner {
   byte[] run(PageRequest request, ShardReader shard, Consumer<PageRunner> recycle) {
     execution.begin(
         Bindings.decode(fragment.parameters(), request.bindings()).contextOn(new OneShard(shard)));
-    reader.seek(shard, request.after());
+    reader.seek(shard, request.after(), request.small());
     root.open();
     output.clear();
     for (Step step = Execution.YIELD; !(step instanceof Step.Done); step = root.next()) {

@@ -18,20 +18,29 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /** A transaction's changes, table by table. */
 public final class PendingWrites implements Transaction {
-  private final WriteBudget budget = new WriteBudget();
+  private final WriteBudget budget;
   private final SortedMap<RelationId, PendingTable> tables = new TreeMap<>();
+
+  public PendingWrites(LongConsumer memory) {
+    budget = new WriteBudget(memory);
+  }
 
   /** Works as {@link Transaction#autocommit} does. */
   public static CompletableFuture<byte[]> requestFor(
-      Statement.Write write, Catalog catalog, QueryContext context, Executor executor) {
+      Statement.Write write,
+      Catalog catalog,
+      QueryContext context,
+      Executor executor,
+      LongConsumer memory) {
     return StatementRun.start(
         executor,
         run -> {
           if (write instanceof Statement.Insert insert) {
-            PendingWrites writes = new PendingWrites();
+            PendingWrites writes = new PendingWrites(memory);
             return writes
                 .insertQuery(insert, catalog, context, run)
                 .thenApply(_ -> writes.request());

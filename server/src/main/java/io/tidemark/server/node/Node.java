@@ -3,6 +3,8 @@ package io.tidemark.server.node;
 import io.tidemark.connectors.StandardConnectors;
 import io.tidemark.consensus.ReplicatedLogs;
 import io.tidemark.gateway.Gateway;
+import io.tidemark.gateway.GatewayLimits;
+import io.tidemark.protocol.Role;
 import io.tidemark.runtime.system.SystemPlatform;
 import java.util.List;
 import java.util.Optional;
@@ -35,7 +37,7 @@ public final class Node implements AutoCloseable {
                   Gateway.start(
                       cluster,
                       config.sqlAddress(),
-                      Math.max(1, config.lanes() / 2),
+                      GatewayLimits.of(config.lanes(), config.roles().contains(Role.WORKER)),
                       StandardConnectors::validate)));
     } catch (RuntimeException e) {
       platform.close();

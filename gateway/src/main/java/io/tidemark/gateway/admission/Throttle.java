@@ -1,0 +1,87 @@
+package io.tidemark.gateway.admission;
+
+import io.tidemark.client.Pressure;
+import java.time.Duration;
+
+/**
+ * Decides what share of new statements an event loop admits. It hears at short intervals how the
+ * loop fares, and refuses nothing until trouble has lasted: a pause or a burst is not overload.
+ */
+final class Throttle {
+  static final long TICK_NANOS = Duration.ofMillis(4).toNanos();
+
+  /** A query takes about three rounds of its loop: to be read, confirmed and answered. */
+  private static final long LONG_ROUND_NANOS = 2 * TICK_NANOS;
+
+  private static final long PATIENCE_NANOS = Duration.ofMillis(250).toNanos();
+  private static final int PATIENCE_TICKS = 8;
+
+  /** How much CPU time the loop may save up, or owe. */
+  private static final long MAX_CREDIT_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final long MAX_DEBT_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** A refusal still costs two system calls, so with less the loop would do little but refuse. */
+  private static final double LEAST_SHARE = 1.0 / 4;
+
+  /** A refusal costs a worker nothing. */
+  private static final double LEAST_SHARE_FOR_WORKERS = 1.0 / 16;
+
+  private static final double DECREASE = 0.93;
+  private static final double INCREASE = 0.02;
+
+  private final double cpuBudget;
+  private double share = 1;
+  private double tickets;
+  private long troubledNanos;
+  private int troubledTicks;
+  private long creditNanos = MAX_CREDIT_NANOS;
+
+  /** Makes a throttle for a loop that may use this much of a CPU while ingest is behind. */
+  Throttle(double cpuBudget) {
+    this.cpuBudget = cpuBudget;
+  }
+
+  boolean admit() {
+    tickets += share;
+    if (tickets < 1) {
+      return false;
+    }
+    tickets--;
+    return true;
+  }
+
+  boolean isRefusing() {
+    return share < 1;
+  }
+
+  /**
+   * Takes the time since the last tick and the CPU time used in it. Returns how long the loop must
+   * stand still, which is zero unless even its refusals take more than the budget.
+   */
+  long tick(long elapsedNanos, long cpuNanos, Pressure pressure) {
+    long earnedNanos = (long) (elapsedNanos * cpuBudget) - cpuNanos;
+    creditNanos =
+        pressure == Pressure.NONE
+            ? MAX_CREDIT_NANOS
+            : Math.min(creditNanos + earnedNanos, MAX_CREDIT_NANOS);
+    if (pressure == Pressure.STRAINED) {
+      cutBack(elapsedNanos, LEAST_SHARE_FOR_WORKERS);
+    } else if (elapsedNanos > LONG_ROUND_NANOS || creditNanos < 0) {
+      cutBack(elapsedNanos, LEAST_SHARE);
+    } else {
+      troubledNanos = 0;
+      troubledTicks = 0;
+      share = Math.min(1, share + INCREASE);
+    }
+    return (long) (Math.max(0, -creditNanos - MAX_DEBT_NANOS) / cpuBudget);
+  }
+
+  private void cutBack(long elapsedNanos, double least) {
+    troubledNanos += elapsedNanos;
+    troubledTicks++;
+    if (isRefusing() || (troubledNanos > PATIENCE_NANOS && troubledTicks > PATIENCE_TICKS)) {
+      share = Math.max(Math.min(least, share + INCREASE), share * DECREASE);
+    }
+  }
+}
