@@ -48,8 +48,8 @@ public final class NexmarkCommand implements Callable<Integer> {
   @Option(
       names = "--warmup",
       paramLabel = "SECONDS",
-      description = "Runs each query for up to this long before it is measured. Default: 3.")
-  private int warmupSeconds = 3;
+      description = "Runs each query for up to this long before it is measured. Default: 10.")
+  private int warmupSeconds = 10;
 
   @Option(names = "--seed", description = "Default: a new one.")
   private long seed = new SecureRandom().nextLong(Long.MAX_VALUE);

@@ -43,7 +43,11 @@ public sealed interface Node {
   record Sifting(Input input, Rel.TopN topN, TableId table) implements Unary {}
 
   /** The top rows of each partition. */
-  record Ranking(Input input, Rel.TopN topN, TableId table) implements Unary {}
+  record Ranking(Input input, Rel.TopN topN, TableId table) implements Unary {
+    public boolean seesRetractions() {
+      return input.traits().retractable();
+    }
+  }
 
   /** Keeps a view's rows, each with its count, where no aggregate's table can serve. */
   record Storing(Input input, TableId table) implements Unary {}

@@ -11,6 +11,7 @@ import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
+import io.tidemark.dataflow.topn.AppendedTopN;
 import io.tidemark.dataflow.topn.CandidateFilter;
 import io.tidemark.dataflow.topn.CandidateMerge;
 import io.tidemark.dataflow.topn.TopNOperator;
@@ -28,12 +29,7 @@ record NodeRunners(Schedule schedule, ErrorLog errors) {
       case Node.Sifting node ->
           new OperatorRunner(
               node, new CandidateFilter(node.topN(), node.table(), rescan(task, node)));
-      case Node.Ranking node ->
-          new OperatorRunner(
-              node,
-              node.table().ordered()
-                  ? new TopNOperator(node.topN(), node.table())
-                  : new CandidateMerge(node.topN(), node.table()));
+      case Node.Ranking node -> new OperatorRunner(node, ranking(node));
     };
   }
 
@@ -49,6 +45,15 @@ record NodeRunners(Schedule schedule, ErrorLog errors) {
           new GroupReader(node.spec(), Pipeline.identity(types), Exprs.allColumns(types.size())));
     }
     return StoredRows.of(StoredLayout.of(task.graph()));
+  }
+
+  private static Operator ranking(Node.Ranking node) {
+    if (!node.table().ordered()) {
+      return new CandidateMerge(node.topN(), node.table());
+    }
+    return node.seesRetractions()
+        ? new TopNOperator(node.topN(), node.table())
+        : new AppendedTopN(node.topN(), node.table());
   }
 
   private Operator join(RelationId view, Node.Joining node) {

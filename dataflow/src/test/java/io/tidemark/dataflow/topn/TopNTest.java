@@ -75,6 +75,36 @@ class TopNTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void overAppendedRowsOnlyTheLeadersAreStored(Ranking ranking) {
+    for (int seed = 0; seed < 150; seed++) {
+      Random random = new Random(seed);
+      Rel.TopN topN = randomTopN(random, ranking, random.nextBoolean() ? List.of(0) : List.of());
+      Rel.TopN withoutOffset =
+          new Rel.TopN(
+              SCAN,
+              topN.partition(),
+              topN.order(),
+              ranking,
+              0,
+              topN.offset() + topN.limit(),
+              false);
+      AppendedTopN operator = new AppendedTopN(topN, ORDERED);
+      HeapShard state = new HeapShard();
+      List<List<String>> rows = new ArrayList<>();
+      TextRows output = new TextRows(topN.types());
+      for (int epoch = 0; epoch < 10; epoch++) {
+        TextRows added = new TextRows(TYPES);
+        mutate(added, random, 1 + seed, seed % 2 == 0 ? 4 : 200).forEach(row -> added.add(row, 1));
+        rows.addAll(added.copies());
+        operator.process(List.of(added.toBatch()), state, output::add);
+        assertThat(output.counts()).as("seed %d", seed).isEqualTo(bySorting(topN, rows));
+        assertThat(state.rowCount()).isEqualTo(bySorting(withoutOffset, rows).size());
+      }
+    }
+  }
+
   @Test
   void candidatesOfAllShardsContainTheLeaders() {
     int rescans = 0;

@@ -1,0 +1,163 @@
+package io.tidemark.dataflow.topn;
+
+import io.tidemark.dataflow.Operator;
+import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.dataflow.bytes.KeyTable;
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.plan.Rel;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.codec.KeyCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A top-N over rows that are never retracted. A row that has lost its place can then never win it
+ * back, so the ordered table holds only the leaders, and most rows never reach it.
+ */
+public final class AppendedTopN implements Operator {
+  private static final int NONE = -1;
+
+  /** Contenders are sorted and cut when there are this many more than twice those last kept. */
+  private static final int SLACK = 8;
+
+  private final TableId table;
+  private final long lastPlace;
+  private final SortedFormat format;
+  private final Standings standings;
+  private final KeyCodec partitionCodec;
+  private final BytesVector partitionKeys = new BytesVector();
+  private final KeyTable partitions = new KeyTable();
+  private final List<Integer> contenders = new ArrayList<>();
+  private final BytesVector writtenRows = new BytesVector();
+  private final BytesVector writtenCounts = new BytesVector();
+
+  /** The input's rows, followed by the stored leaders of the partitions done so far. */
+  private BytesVector rows = new BytesVector();
+
+  private long[] counts = {};
+  private int inputSize;
+
+  /** Creates an operator whose state is this ordered table. */
+  public AppendedTopN(Rel.TopN topN, TableId table) {
+    this.table = table;
+    this.lastPlace = TopNOperator.lastPlace(topN);
+    this.format = new SortedFormat(topN);
+    this.standings = new Standings(topN, table, format);
+    this.partitionCodec = KeyCodec.of(topN.input().types(), topN.partition());
+  }
+
+  @Override
+  public void process(List<Batch> inputs, ShardWriter state, Consumer<Batch> output) {
+    Batch input = inputs.getFirst();
+    inputSize = input.size();
+    if (inputSize == 0) {
+      return;
+    }
+    rows = format.encode(input);
+    int[] earlierRows = new int[inputSize];
+    int[] lastRows = chainByPartition(input, earlierRows);
+    standings.clear();
+    writtenRows.clear();
+    writtenCounts.clear();
+    for (int partition = 0; partition < partitions.size(); partition++) {
+      chooseContenders(lastRows[partition], earlierRows);
+      standings.tallyStored(state, partitions.keys().bytes(partition), -1, this::addLeader);
+      settle();
+    }
+    state.put(table, writtenRows, writtenCounts);
+    standings.emit(output);
+  }
+
+  /** Links each row to the one before it in its partition, and returns each partition's last. */
+  private int[] chainByPartition(Batch input, int[] earlierRows) {
+    partitions.clear();
+    partitionKeys.clear();
+    partitionCodec.encode(input, partitionKeys);
+    int[] partitionOfRow = new int[inputSize];
+    partitions.intern(partitionKeys, partitionOfRow);
+    int[] lastRows = new int[partitions.size()];
+    Arrays.fill(lastRows, NONE);
+    counts = Scratch.atLeast(counts, inputSize);
+    for (int row = 0; row < inputSize; row++) {
+      counts[row] = input.weight(row);
+      if (counts[row] < 0) {
+        throw new InvariantViolation(table + " ranks appended rows but got a retraction");
+      }
+      earlierRows[row] = lastRows[partitionOfRow[row]];
+      lastRows[partitionOfRow[row]] = row;
+    }
+    return lastRows;
+  }
+
+  /** Drops, mostly after one comparison, the new rows that other new rows already beat. */
+  private void chooseContenders(int lastRow, int[] earlierRows) {
+    contenders.clear();
+    int bestLoser = NONE;
+    int kept = 0;
+    for (int row = lastRow; row != NONE; row = earlierRows[row]) {
+      if (counts[row] > 0 && (bestLoser == NONE || compare(row, bestLoser) < 0)) {
+        contenders.add(row);
+        if (contenders.size() > 2 * kept + SLACK) {
+          bestLoser = cutContenders(bestLoser);
+          kept = contenders.size();
+        }
+      }
+    }
+  }
+
+  /** Returns the best row that is known to have no place. */
+  private int cutContenders(int bestLoser) {
+    contenders.sort(this::compare);
+    Ranker ranker = standings.newRanker();
+    for (int i = 0; i < contenders.size(); i++) {
+      int row = contenders.get(i);
+      if (ranker.place(rows, row, counts[row]) > lastPlace) {
+        contenders.subList(i, contenders.size()).clear();
+        return row;
+      }
+    }
+    return bestLoser;
+  }
+
+  private void addLeader(BytesVector stored, int row, long count) {
+    counts = Scratch.atLeast(counts, rows.size + 1);
+    counts[rows.size] = count;
+    contenders.add(rows.size);
+    rows.add(stored.data, stored.starts[row], stored.lengths[row]);
+  }
+
+  /** Ranks old leaders and new rows together, and notes which to store and which to delete. */
+  private void settle() {
+    contenders.sort(this::compare);
+    Ranker ranker = standings.newRanker();
+    int next = 0;
+    while (next < contenders.size()) {
+      int row = contenders.get(next);
+      long count = 0;
+      long storedCount = 0;
+      do {
+        int copy = contenders.get(next++);
+        count += counts[copy];
+        storedCount += copy < inputSize ? 0 : counts[copy];
+      } while (next < contenders.size() && compare(row, contenders.get(next)) == 0);
+      long keptCount = standings.tally(ranker, rows, row, count, 1) ? count : 0;
+      if (keptCount != storedCount) {
+        writtenRows.add(rows.data, rows.starts[row], rows.lengths[row]);
+        Counts.append(writtenCounts, keptCount);
+      }
+    }
+  }
+
+  private int compare(int a, int b) {
+    int aStart = rows.starts[a];
+    int bStart = rows.starts[b];
+    return Arrays.compareUnsigned(
+        rows.data, aStart, aStart + rows.lengths[a], rows.data, bStart, bStart + rows.lengths[b]);
+  }
+}
