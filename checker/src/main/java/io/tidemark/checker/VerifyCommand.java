@@ -32,6 +32,10 @@ final class VerifyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     History history = HistoryFile.read(files);
+    if (history.all(Entry.Finish.class).findAny().isEmpty()) {
+      throw new IllegalArgumentException(
+          "the history is incomplete: requests that were under way are missing from it");
+    }
     return report(unlistedFaults ? history.withUnlistedFaults() : history);
   }
 

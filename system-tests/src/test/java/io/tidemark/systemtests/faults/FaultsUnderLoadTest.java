@@ -24,8 +24,6 @@ class FaultsUnderLoadTest {
             "--seed=1",
             "--rate=4000",
             "--keys=2000");
-    // The optimizing compilers of five young JVMs would take all of a small machine's processors.
-    check.environment().put("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1");
 
     assertThat(Commands.run(check).checkedOutput())
         .contains("5 faults")
