@@ -3,7 +3,7 @@ package io.tidemark.checker.workload;
 import io.tidemark.checker.schema.Schema;
 import picocli.CommandLine.Option;
 
-/** The size of the Kafka load. */
+/** The size of the load. */
 public final class Load {
   @Option(
       names = "--rate",
@@ -17,10 +17,17 @@ public final class Load {
       description = "Keys in the largest view. Default: ${DEFAULT-VALUE}.")
   int keys = 20_000;
 
+  @Option(
+      names = "--writers",
+      paramLabel = "N",
+      description = "Sessions that write tables, on each gateway. Default: ${DEFAULT-VALUE}.")
+  int writersPerGateway = 2;
+
   void validate() {
-    if (eventsPerSecond < 100 || keys < Schema.ACCOUNTS) {
+    if (eventsPerSecond < 100 || writersPerGateway < 1 || keys < Schema.ACCOUNTS) {
       throw new IllegalArgumentException(
-          "--rate must be at least 100, and --keys at least " + Schema.ACCOUNTS);
+          "--rate must be at least 100, --writers at least 1, and --keys at least "
+              + Schema.ACCOUNTS);
     }
   }
 }

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 
 /** Runs all clients against a cluster, and records them. */
 public final class Workload {
-  private static final int WRITERS_PER_GATEWAY = 2;
+
   private static final long DRAIN_MILLIS = 3000;
   private static final Executor OWN_THREAD = task -> Thread.ofPlatform().daemon().start(task);
 
@@ -49,7 +49,7 @@ public final class Workload {
     history.accept(new Entry.Start(Clock.now(), gateways.size(), load.keys));
     try {
       workload.startEvents(topics, load);
-      workload.startClients(load.keys);
+      workload.startClients(load);
       meanwhile.run();
     } finally {
       workload.finish();
@@ -80,13 +80,13 @@ public final class Workload {
     writers.add(spawn(() -> reader.runWhile(() -> !producers.stream().allMatch(Future::isDone))));
   }
 
-  private void startClients(int keys) {
+  private void startClients(Load load) {
     AtomicInteger writerIds = new AtomicInteger();
     for (int gateway = 0; gateway < gateways.size(); gateway++) {
-      for (int i = 0; i < WRITERS_PER_GATEWAY; i++) {
+      for (int i = 0; i < load.writersPerGateway; i++) {
         writers.add(repeat(new TableWriter(gateways, history, gateway, writerIds), () -> writing));
       }
-      readers.add(repeat(new Prober(gateways, history, gateway, keys), () -> reading));
+      readers.add(repeat(new Prober(gateways, history, gateway, load.keys), () -> reading));
       writers.add(repeat(new Auditor(gateways, history, gateway, newestView), () -> writing));
     }
     writers.add(repeat(new ViewBuilder(gateways, history, newestView), () -> writing));
