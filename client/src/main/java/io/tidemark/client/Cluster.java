@@ -37,8 +37,12 @@ public interface Cluster {
   /** Gives a pin back, and returns whether there was one. */
   CompletableFuture<Boolean> release(long epoch);
 
-  /** Completes once later queries see the change, which for a view is after it has been built. */
-  CompletableFuture<Void> execute(Statement.Ddl ddl);
+  /**
+   * Completes once later queries see the change, which for a view is after it has been built.
+   *
+   * @param cancel complete it to stop the statement. The result still tells what became of it.
+   */
+  CompletableFuture<Void> execute(Statement.Ddl ddl, CompletableFuture<?> cancel);
 
   /**
    * Runs a request through {@code ShardRequests.write} exactly once, and completes with its result

@@ -43,6 +43,10 @@ public final class ClusterClient implements Cluster {
       new Outcome.Failed(
           SqlState.STATEMENT_COMPLETION_UNKNOWN,
           "the cluster did not confirm the statement in time; it may or may not take effect");
+  private static final Outcome.Failed NOT_YET_COMMITTED =
+      new Outcome.Failed(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "the change is recorded, and takes effect as soon as the cluster commits epochs again");
   private static final Outcome.Failed NO_LEADER =
       new Outcome.Failed(SqlState.CANNOT_CONNECT_NOW, "no leading coordinator answers");
 
@@ -154,13 +158,14 @@ public final class ClusterClient implements Cluster {
   }
 
   @Override
-  public CompletableFuture<Void> execute(Statement.Ddl ddl) {
+  public CompletableFuture<Void> execute(Statement.Ddl ddl, CompletableFuture<?> cancel) {
     // A gateway that is cut off says so before it sends anything, while the outcome is still known.
     return confirmed()
         .thenAccept(snapshot -> checkCompiles(ddl, snapshot))
-        .thenCompose(_ -> command(new Command.Define(ddl), Long.class, OUTCOME_UNKNOWN))
+        .thenCompose(_ -> define(ddl, cancel))
         .thenCompose(version ->
-            visibility.await(snapshot -> snapshot.catalog().version() >= version, OUTCOME_UNKNOWN));
+            visibility.await(
+                snapshot -> snapshot.catalog().version() >= version, NOT_YET_COMMITTED));
   }
 
   @Override
@@ -235,22 +240,41 @@ public final class ClusterClient implements Cluster {
   private <T> CompletableFuture<T> command(
       Command command, Class<T> resultType, Outcome.Failed onSilence) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
-    loop.execute(() ->
-        commands.submit(
-            id ->
-                coordinators.forEach(node ->
-                    platform
-                        .network()
-                        .send(node, Channel.COORDINATOR, new ToCoordinator.Submit(id, command))),
-            onSilence,
-            result));
+    loop.execute(() -> submit(command, onSilence, result));
     return result.thenApply(bytes -> Codec.decode(bytes, resultType));
   }
 
-  /** Refuses a view that workers could not run, before it reaches the catalog. */
+  private long submit(Command command, Outcome.Failed onSilence, CompletableFuture<byte[]> result) {
+    return commands.submit(
+        id ->
+            coordinators.forEach(node ->
+                platform
+                    .network()
+                    .send(node, Channel.COORDINATOR, new ToCoordinator.Submit(id, command))),
+        onSilence,
+        result);
+  }
+
+  /** Completes with the catalog version that has the change. */
+  private CompletableFuture<Long> define(Statement.Ddl ddl, CompletableFuture<?> cancel) {
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    loop.execute(() -> {
+      Command stop = new Command.Cancel(submit(new Command.Define(ddl), OUTCOME_UNKNOWN, result));
+      var _ = cancel.thenCompose(_ -> command(stop, Long.class, OUTCOME_UNKNOWN));
+    });
+    return result.thenApply(bytes -> Codec.decode(bytes, Long.class));
+  }
+
+  /** Refuses views that workers could not run, before they reach the catalog. */
   private static void checkCompiles(Statement.Ddl ddl, Snapshot snapshot) {
-    if (ddl instanceof Statement.Create create && create.relation() instanceof Relation.View view) {
-      DataflowPlan.of(snapshot.catalog().adding(view), snapshot.shardCount()).check();
+    List<Relation> added =
+        switch (ddl) {
+          case Statement.Create create -> List.of(create.relation());
+          case Statement.Replace replace -> replace.versions();
+          case Statement.Drop _, Statement.PauseSource _ -> List.of();
+        };
+    if (added.stream().anyMatch(Relation.View.class::isInstance)) {
+      DataflowPlan.of(snapshot.catalog().adding(added, List.of()), snapshot.shardCount()).check();
     }
   }
 

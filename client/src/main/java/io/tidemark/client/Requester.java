@@ -49,11 +49,13 @@ final class Requester {
     this.resendNanos = resendAfter.toNanos();
   }
 
-  void submit(
+  /** Returns the request's sequence number. */
+  long submit(
       Consumer<RequestId> send, Outcome.Failed onSilence, CompletableFuture<byte[]> result) {
     Open request = new Open(send, onSilence, result, clock.nanos());
     open.put(++sequence, request);
     send(sequence, request);
+    return sequence;
   }
 
   /** Takes word of a request, and returns its future if that is the final word and the first. */

@@ -10,7 +10,10 @@ import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.DoubleVector;
+import io.tidemark.types.Interval;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.ObjectVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Vector;
 import java.util.ArrayList;
@@ -34,7 +37,9 @@ final class SystemRows {
           SystemRelations.STORAGE.id(),
           SystemRows::storage,
           SystemRelations.PINS.id(),
-          SystemRows::pins);
+          SystemRows::pins,
+          SystemRelations.BUILDS.id(),
+          SystemRows::builds);
 
   private SystemRows() {}
 
@@ -128,6 +133,23 @@ final class SystemRows {
     return batch(SystemRelations.SOURCES, rows);
   }
 
+  private static Batch builds(ClusterReport report) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (ClusterReport.BuildReport build : report.builds()) {
+      Long micros = build.microsLeft();
+      Interval timeLeft = micros == null ? null : new Interval(0, 0, micros / 100_000 * 100_000);
+      rows.add(
+          row(
+              build.name(),
+              build.partOf(),
+              build.progress(),
+              build.eventsLeft(),
+              build.shardsLeft(),
+              timeLeft));
+    }
+    return batch(SystemRelations.BUILDS, rows);
+  }
+
   private static @Nullable Object[] row(@Nullable Object... values) {
     return values;
   }
@@ -140,6 +162,8 @@ final class SystemRows {
         switch (value) {
           case null -> columns[i].addNull();
           case Boolean truth -> ((LongVector) columns[i]).add(truth ? 1 : 0);
+          case Double share -> ((DoubleVector) columns[i]).add(share);
+          case Interval span -> ((ObjectVector) columns[i]).add(span);
           case Number number -> ((LongVector) columns[i]).add(number.longValue());
           default -> ((BytesVector) columns[i]).add(value.toString());
         }

@@ -2,6 +2,7 @@ package io.tidemark.coordinator;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
+import io.tidemark.coordinator.epochs.BuildMeter;
 import io.tidemark.coordinator.epochs.EpochDriver;
 import io.tidemark.coordinator.epochs.Pacing;
 import io.tidemark.coordinator.epochs.SourceWatch;
@@ -56,6 +57,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final Gateways gateways;
   private final Supervisor supervisor;
   private final SourceWatch watch;
+  private final BuildMeter meter;
   private final Pacing pacing = new Pacing();
   private final long author;
   private final long startedNanos;
@@ -87,6 +89,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     this.gateways = gateways;
     supervisor = new Supervisor(clock, workers, formation, state.placement());
     watch = new SourceWatch(clock, connectors);
+    meter = new BuildMeter(state, watch);
     author = platform.newRandom().nextLong();
     startedNanos = clock.nanos();
     checkedNanos = startedNanos - CHECK_NANOS;
@@ -105,6 +108,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   /** Returns the nodes that the next commit waits for, if it is due. */
   Set<NodeId> stragglers() {
     return driver == null || driver.overdueNanos() == 0 ? Set.of() : driver.stragglers().keySet();
+  }
+
+  BuildMeter meter() {
+    return meter;
   }
 
   /** Returns why no epochs commit, if the reason needs an operator or a node to come back. */
@@ -172,6 +179,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     long floor = informed ? gateways.floor(history.latest().epoch()) : history.floor();
     append(new LogRecord.Commit(predecessor, epoch, floor, gateways.holds(history)));
     proposed = epoch.stamp();
+    meter.observe();
     stallNanos = Math.max(STALL_NANOS, stallNanos - stallNanos / 8);
   }
 

@@ -71,7 +71,8 @@ final class Reporter {
             .toList(),
         progress(state.placement(), leader.stragglers()),
         storage(state.history().newestCatalog()),
-        pins(state.history()));
+        pins(state.history()),
+        leader.meter().report());
   }
 
   private List<ClusterReport.Progress> progress(Placement placement, Set<NodeId> stragglers) {

@@ -127,7 +127,9 @@ class RandomViewsTest {
       // The view may have got by without the failing value.
       return 0;
     }
-    assertThat(withoutScales(engine.rows(view))).as(view.sql()).isEqualTo(withoutScales(expected));
+    assertThat(withoutScales(engine.rows(view)))
+        .as(view.definition().sql())
+        .isEqualTo(withoutScales(expected));
     return expected.size();
   }
 

@@ -41,9 +41,8 @@ final class Sql {
           new Relation.Source(id, s.name(), s.columns(), s.primaryKey(), s.options(), false);
       case Relation.Table t ->
           new Relation.Table(id, t.name(), t.columns(), t.primaryKey(), t.notNull());
-      case Relation.View v ->
-          new Relation.View(id, v.name(), v.columns(), v.sql(), v.plan(), v.options(), false);
-      case Relation.Virtual v -> v;
+      case Relation.View v -> v.renumbered(old -> old.equals(v.id()) ? id : old);
+      case Relation.Virtual _, Relation.PlainView _ -> relation.renumbered(_ -> id);
     };
   }
 }

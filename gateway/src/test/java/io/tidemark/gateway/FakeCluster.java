@@ -48,6 +48,7 @@ final class FakeCluster implements Cluster {
   final List<CompletableFuture<Void>> offsetWaits = new CopyOnWriteArrayList<>();
   final List<CompletableFuture<byte[]>> reads = new CopyOnWriteArrayList<>();
   private final Map<Long, Snapshot> pins = new ConcurrentHashMap<>();
+  final List<CompletableFuture<?>> cancels = new CopyOnWriteArrayList<>();
   volatile Catalog catalog = new Catalog(1, 1002, List.of(NUMBERS, NOTES));
   volatile int rowCount = 5;
   volatile Duration staleness = Duration.ZERO;
@@ -95,8 +96,9 @@ final class FakeCluster implements Cluster {
   }
 
   @Override
-  public CompletableFuture<Void> execute(Statement.Ddl statement) {
+  public CompletableFuture<Void> execute(Statement.Ddl statement, CompletableFuture<?> cancel) {
     ddl.add(statement);
+    cancels.add(cancel);
     return changeOutcome;
   }
 

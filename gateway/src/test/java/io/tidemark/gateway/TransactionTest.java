@@ -68,6 +68,24 @@ class TransactionTest extends GatewayFixture {
   }
 
   @Test
+  void cancelledDdlWaitsForItsOutcomeUntilItIsCancelledAgain() throws Exception {
+    cluster.changeOutcome = new CompletableFuture<>();
+    client.message('Q', CREATE).send();
+    until(() -> cluster.cancels.size() == 1);
+    client.cancel(client.cancelKey());
+    assertThat(cluster.cancels.getFirst()).isDone();
+    cluster.changeOutcome.complete(null);
+    assertThat(client.untilReady()).containsExactly("CREATE TABLE", "ready I");
+
+    cluster.changeOutcome = new CompletableFuture<>();
+    client.message('Q', CREATE).send();
+    until(() -> cluster.cancels.size() == 2);
+    client.cancel(client.cancelKey());
+    client.cancel(client.cancelKey());
+    assertThat(client.untilReady()).containsExactly("ERROR 40003", "ready I");
+  }
+
+  @Test
   void ddlInABlockHappensAtCommitOrNotAtAll() throws IOException {
     assertThat(client.query("BEGIN; " + CREATE + "; ROLLBACK")).endsWith("ROLLBACK", "ready I");
     assertThat(client.query("BEGIN; " + CREATE + "; " + INSERT_1))

@@ -4,8 +4,15 @@ import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -13,22 +20,31 @@ import java.util.stream.Stream;
  *
  * @param version rises with every change
  * @param nextId the id that the next relation gets
- * @param userRelations in order of creation, so each comes after those that it reads
+ * @param userRelations in order of creation, so each comes after those that it depends on
  */
-public record Catalog(long version, int nextId, List<Relation> userRelations) {
+public record Catalog(long version, int nextId, List<Relation> userRelations, List<Build> builds) {
   public static final int FIRST_USER_ID = 1000;
   public static final Catalog EMPTY = new Catalog(0, FIRST_USER_ID, List.of());
+
+  /** Makes a catalog without builds. */
+  public Catalog(long version, int nextId, List<Relation> userRelations) {
+    this(version, nextId, userRelations, List.of());
+  }
 
   /** Returns the system relations and then the users'. */
   public Stream<Relation> relations() {
     return Stream.concat(SystemRelations.ALL.stream(), userRelations.stream());
   }
 
-  /** Finds a relation that statements may name, which a view that is still building is not. */
+  /** Returns all materialized views and indexes, those that are still building too. */
+  public Stream<Relation.View> views() {
+    return relations().filter(Relation.View.class::isInstance).map(Relation.View.class::cast);
+  }
+
+  /** Finds a relation that statements may name, which one that is still building is not. */
   public Optional<Relation> find(String name) {
     return relations()
-        .filter(relation -> relation.name().equals(name))
-        .filter(relation -> !(relation instanceof Relation.View view && view.building()))
+        .filter(relation -> relation.name().equals(name) && !relation.building())
         .findFirst();
   }
 
@@ -42,43 +58,108 @@ public record Catalog(long version, int nextId, List<Relation> userRelations) {
             () -> new InvariantViolation("catalog %d has no relation %s".formatted(version, id)));
   }
 
-  /**
-   * Returns the catalog with a new relation, under the next id. A view starts out building.
-   *
-   * @throws SqlException if it reads a relation that this catalog lacks
-   */
-  public Catalog adding(Relation relation) {
-    RelationId id = new RelationId(nextId);
-    Relation added =
-        switch (relation) {
-          case Relation.Source source ->
-              new Relation.Source(
-                  id,
-                  source.name(),
-                  source.columns(),
-                  source.primaryKey(),
-                  source.options(),
-                  false);
-          case Relation.Table table ->
-              new Relation.Table(
-                  id, table.name(), table.columns(), table.primaryKey(), table.notNull());
-          case Relation.View view -> {
-            if (view.reads().stream().anyMatch(input -> find(input).isEmpty())) {
-              throw new SqlException(
-                  SqlState.UNDEFINED_TABLE,
-                  "a relation that \"%s\" reads was dropped meanwhile".formatted(view.name()));
-            }
-            yield new Relation.View(
-                id, view.name(), view.columns(), view.sql(), view.plan(), view.options(), true);
-          }
-          case Relation.Virtual _ -> throw SqlException.unsupported("creating a system table");
-        };
-    return new Catalog(
-        version + 1, nextId + 1, Stream.concat(userRelations.stream(), Stream.of(added)).toList());
+  /** Returns the indexes of a relation that queries may use. */
+  public List<Relation.View> indexesOf(RelationId id) {
+    return views()
+        .filter(view -> view.isIndex() && !view.building() && view.reads().contains(id))
+        .toList();
   }
 
-  /** Returns all views, those that are still building too. */
-  public Stream<Relation.View> views() {
-    return relations().filter(Relation.View.class::isInstance).map(Relation.View.class::cast);
+  /** Returns a relation and all that depends on it, directly or not, in the catalog's order. */
+  public List<Relation> withDependents(RelationId id) {
+    Map<RelationId, Relation> found = new LinkedHashMap<>();
+    for (Relation relation : userRelations) {
+      if (relation.id().equals(id)
+          || relation.dependencies().stream().anyMatch(found::containsKey)) {
+        found.put(relation.id(), relation);
+      }
+    }
+    return List.copyOf(found.values());
+  }
+
+  /** Finds the build that adds a relation. */
+  public Optional<Build> buildOf(RelationId id) {
+    return builds.stream().filter(build -> build.adds().contains(id)).findFirst();
+  }
+
+  /** Returns the catalog with one new relation, as {@link #adding(List, List)} does. */
+  public Catalog adding(Relation relation) {
+    return adding(List.of(relation), List.of());
+  }
+
+  /**
+   * Returns the catalog with new relations, under the next ids. If any of them needs history, they
+   * start out as a build.
+   *
+   * @param relations may depend on earlier ones of the list, by the ids that they have in it
+   * @throws SqlException if they depend on a relation that this catalog lacks
+   */
+  public Catalog adding(List<Relation> relations, List<RelationId> replaces) {
+    Map<RelationId, RelationId> ids = new LinkedHashMap<>();
+    List<Relation> all = new ArrayList<>(userRelations);
+    for (Relation relation : relations) {
+      if (relation.dependencies().stream()
+          .anyMatch(id -> !ids.containsKey(id) && find(id).isEmpty())) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "a relation that \"%s\" reads was dropped or replaced meanwhile"
+                .formatted(relation.name()));
+      }
+      ids.put(relation.id(), new RelationId(nextId + ids.size()));
+      all.add(relation.renumbered(id -> ids.getOrDefault(id, id)).withBuilding(true));
+    }
+    Build build = new Build(List.copyOf(ids.values()), replaces);
+    Catalog added =
+        new Catalog(
+            version + 1,
+            nextId + ids.size(),
+            List.copyOf(all),
+            Stream.concat(builds.stream(), Stream.of(build)).toList());
+    return relations.stream().anyMatch(Relation.View.class::isInstance)
+        ? added
+        : added.publishing(build);
+  }
+
+  /** Returns the catalog in which a build's relations have taken the places of the old ones. */
+  public Catalog publishing(Build build) {
+    return new Catalog(
+        version + 1,
+        nextId,
+        userRelations.stream()
+            .filter(relation -> !build.replaces().contains(relation.id()))
+            .map(relation ->
+                build.adds().contains(relation.id()) ? relation.withBuilding(false) : relation)
+            .toList(),
+        builds.stream().filter(other -> !other.equals(build)).toList());
+  }
+
+  /** Returns the catalog without some relations, and without all that they are built with. */
+  public Catalog removing(Collection<RelationId> ids) {
+    Set<RelationId> gone = withTheirBuilds(ids);
+    return new Catalog(
+        version + 1,
+        nextId,
+        userRelations.stream().filter(relation -> !gone.contains(relation.id())).toList(),
+        builds.stream().filter(build -> !gone.contains(build.id())).toList());
+  }
+
+  /** Returns some relations, and all that is added by the builds that add or replace them. */
+  public Set<RelationId> withTheirBuilds(Collection<RelationId> ids) {
+    Set<RelationId> all = new TreeSet<>(ids);
+    builds.stream()
+        .filter(build ->
+            !Collections.disjoint(build.adds(), ids)
+                || !Collections.disjoint(build.replaces(), ids))
+        .forEach(build -> all.addAll(build.adds()));
+    return all;
+  }
+
+  /** Returns the catalog with another state of the relation that has the same id. */
+  public Catalog updating(Relation changed) {
+    return new Catalog(
+        version + 1,
+        nextId,
+        userRelations.stream().map(old -> old.id().equals(changed.id()) ? changed : old).toList(),
+        builds);
   }
 }

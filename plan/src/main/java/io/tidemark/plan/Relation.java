@@ -6,9 +6,10 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * An entry of the catalog. A system relation's name starts with its schema: {@code tidemark.nodes}.
@@ -25,6 +26,24 @@ public sealed interface Relation {
     return columns().stream().map(Column::type).toList();
   }
 
+  /** Returns whether it belongs to a {@link Build}, so that statements do not see it yet. */
+  default boolean building() {
+    return false;
+  }
+
+  /** Returns the relations that it cannot exist without. */
+  default SortedSet<RelationId> dependencies() {
+    return new TreeSet<>();
+  }
+
+  /** Returns the relation with other ids, for itself and for what it depends on. */
+  Relation renumbered(UnaryOperator<RelationId> ids);
+
+  /** Returns the relation hidden or published. Those that are never built stay as they are. */
+  default Relation withBuilding(boolean hidden) {
+    return this;
+  }
+
   /**
    * A replayable stream.
    *
@@ -37,7 +56,12 @@ public sealed interface Relation {
       List<Integer> primaryKey,
       Map<String, String> options,
       boolean paused)
-      implements Relation {}
+      implements Relation {
+    @Override
+    public Source renumbered(UnaryOperator<RelationId> ids) {
+      return new Source(ids.apply(id), name, columns, primaryKey, options, paused);
+    }
+  }
 
   /** A table that users write. */
   record Table(
@@ -46,38 +70,107 @@ public sealed interface Relation {
       List<Column> columns,
       List<Integer> primaryKey,
       List<Integer> notNull)
-      implements Relation {}
+      implements Relation {
+    @Override
+    public Table renumbered(UnaryOperator<RelationId> ids) {
+      return new Table(ids.apply(id), name, columns, primaryKey, notNull);
+    }
+  }
+
+  /** A relation that a statement defines in terms of others. */
+  sealed interface Derived extends Relation {
+    Definition definition();
+
+    @Override
+    default SortedSet<RelationId> dependencies() {
+      return definition().inputs().stream()
+          .map(Definition.Input::relation)
+          .collect(Collectors.toCollection(TreeSet::new));
+    }
+  }
 
   /**
-   * A materialized view.
+   * A materialized view, or an index: a view of all the rows of one relation, kept in an order.
    *
-   * @param sql the query as the user wrote it
-   * @param building true while it catches up with history; until then queries do not see it
+   * @param indexKey that order, or empty if this is no index
    */
   record View(
       RelationId id,
       String name,
       List<Column> columns,
-      String sql,
+      Definition definition,
       Rel plan,
       Map<String, String> options,
+      List<SortKey> indexKey,
       boolean building)
-      implements Relation {
-    /** Returns the relations that the plan reads. */
-    public SortedSet<RelationId> reads() {
-      SortedSet<RelationId> found = new TreeSet<>();
-      collectScans(plan, found);
-      return found;
+      implements Derived {
+    /** Makes a view that is never bound again. */
+    public View(
+        RelationId id,
+        String name,
+        List<Column> columns,
+        String sql,
+        Rel plan,
+        Map<String, String> options,
+        boolean building) {
+      this(id, name, columns, new Definition(sql, List.of()), plan, options, List.of(), building);
     }
 
-    private static void collectScans(Rel rel, Set<RelationId> found) {
-      if (rel instanceof Rel.Scan scan) {
-        found.add(scan.relation());
-      }
-      rel.inputs().forEach(input -> collectScans(input, found));
+    public boolean isIndex() {
+      return !indexKey.isEmpty();
+    }
+
+    /** Returns the relations that the plan reads. */
+    public SortedSet<RelationId> reads() {
+      return Rels.scanned(plan);
+    }
+
+    @Override
+    public SortedSet<RelationId> dependencies() {
+      SortedSet<RelationId> all = Derived.super.dependencies();
+      all.addAll(reads());
+      return all;
+    }
+
+    @Override
+    public View renumbered(UnaryOperator<RelationId> ids) {
+      return new View(
+          ids.apply(id),
+          name,
+          columns,
+          definition.renumbered(ids),
+          Rels.rescanned(plan, ids),
+          options,
+          indexKey,
+          building);
+    }
+
+    @Override
+    public View withBuilding(boolean hidden) {
+      return new View(id, name, columns, definition, plan, options, indexKey, hidden);
+    }
+  }
+
+  /** A view without rows of its own. Statements that name it get its query instead. */
+  record PlainView(
+      RelationId id, String name, List<Column> columns, Definition definition, boolean building)
+      implements Derived {
+    @Override
+    public PlainView renumbered(UnaryOperator<RelationId> ids) {
+      return new PlainView(ids.apply(id), name, columns, definition.renumbered(ids), building);
+    }
+
+    @Override
+    public PlainView withBuilding(boolean hidden) {
+      return new PlainView(id, name, columns, definition, hidden);
     }
   }
 
   /** A system table that is not stored in shards. The gateway supplies its rows. */
-  record Virtual(RelationId id, String name, List<Column> columns) implements Relation {}
+  record Virtual(RelationId id, String name, List<Column> columns) implements Relation {
+    @Override
+    public Virtual renumbered(UnaryOperator<RelationId> ids) {
+      return new Virtual(ids.apply(id), name, columns);
+    }
+  }
 }

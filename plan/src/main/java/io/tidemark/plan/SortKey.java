@@ -1,4 +1,21 @@
 package io.tidemark.plan;
 
+import io.tidemark.types.SqlType;
+import io.tidemark.types.codec.Field;
+import java.util.List;
+
 /** One column of an ordering. */
-public record SortKey(int column, boolean descending, boolean nullsFirst) {}
+public record SortKey(int column, boolean descending, boolean nullsFirst) {
+
+  /** Returns SQL's default order of some columns, which puts NULLs last. */
+  public static List<SortKey> ascending(List<Integer> columns) {
+    return columns.stream().map(column -> new SortKey(column, false, false)).toList();
+  }
+
+  /** Returns an order of rows with these types, as codecs and comparators take it. */
+  public static List<Field> fields(List<SortKey> order, List<SqlType> types) {
+    return order.stream()
+        .map(key -> new Field(key.column, types.get(key.column), key.descending, key.nullsFirst))
+        .toList();
+  }
+}

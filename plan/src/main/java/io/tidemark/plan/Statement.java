@@ -3,7 +3,10 @@ package io.tidemark.plan;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +22,47 @@ public sealed interface Statement {
   /** Adds a relation. Its id is a placeholder until a coordinator assigns one. */
   record Create(Relation relation, boolean ifNotExists, boolean orReplace) implements Ddl {}
 
-  /** What a DROP says that it drops. */
+  /**
+   * Builds new versions of a view and of all that depends on it, and then switches to them at once.
+   *
+   * @param versions the view first. Their ids are placeholders, by which later ones read earlier.
+   * @param replaced the ids of the old versions, in the same order
+   */
+  record Replace(List<Relation> versions, List<RelationId> replaced) implements Ddl {}
+
+  /** What statements call a relation. */
   enum ObjectKind {
     SOURCE,
     TABLE,
-    MATERIALIZED_VIEW
+    MATERIALIZED_VIEW,
+    VIEW,
+    INDEX;
+
+    public static ObjectKind of(Relation relation) {
+      return switch (relation) {
+        case Relation.Source _ -> SOURCE;
+        case Relation.Table _, Relation.Virtual _ -> TABLE;
+        case Relation.View view -> view.isIndex() ? INDEX : MATERIALIZED_VIEW;
+        case Relation.PlainView _ -> VIEW;
+      };
+    }
+
+    public String keywords() {
+      return name().replace('_', ' ');
+    }
+
+    public String noun() {
+      return keywords().toLowerCase(Locale.ROOT);
+    }
+
+    /** Fails unless the relation is of this kind. */
+    public void require(Relation relation) {
+      if (of(relation) != this) {
+        throw new SqlException(
+            SqlState.WRONG_OBJECT_TYPE,
+            "\"%s\" is not %s %s".formatted(relation.name(), this == INDEX ? "an" : "a", noun()));
+      }
+    }
   }
 
   /** Removes relations. */

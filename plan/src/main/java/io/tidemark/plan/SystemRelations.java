@@ -95,8 +95,29 @@ public final class SystemRelations {
           "tidemark.pins",
           List.of(new Column("epoch", SqlType.BIGINT), new Column("holder", SqlType.TEXT)));
 
+  public static final Relation.Virtual BUILDS =
+      new Relation.Virtual(
+          new RelationId(30),
+          "tidemark.builds",
+          List.of(
+              new Column("name", SqlType.TEXT),
+              new Column("part_of", SqlType.TEXT),
+              new Column("progress", SqlType.DOUBLE),
+              new Column("events_left", SqlType.BIGINT),
+              new Column("shards_left", SqlType.BIGINT),
+              new Column("time_left", SqlType.INTERVAL)));
+
   public static final List<Relation> ALL =
-      List.of(REJECTIONS, REJECTED_EVENTS, SOURCE_OFFSETS, NODES, SOURCES, PROGRESS, STORAGE, PINS);
+      List.of(
+          REJECTIONS,
+          REJECTED_EVENTS,
+          SOURCE_OFFSETS,
+          NODES,
+          SOURCES,
+          PROGRESS,
+          STORAGE,
+          PINS,
+          BUILDS);
 
   private SystemRelations() {}
 }

@@ -10,7 +10,8 @@ public record ClusterReport(
     List<SourceReport> sources,
     List<Progress> progress,
     List<Stored> storage,
-    List<Held> pins) {
+    List<Held> pins,
+    List<BuildReport> builds) {
   /** What one worker does for the next epoch to commit. */
   public record Progress(
       NodeId node, boolean holdsBack, ToCoordinator.Work work, double busy, int weight) {}
@@ -35,4 +36,19 @@ public record ClusterReport(
   /** One source. Its lag is unknown while it cannot be reached. */
   public record SourceReport(
       String name, String state, @Nullable Long lagEvents, @Nullable String error) {}
+
+  /**
+   * One view or index that is building. What is left is unknown until it has started, and its time
+   * also while it gains no ground.
+   *
+   * @param partOf the view that the statement named
+   * @param progress from 0 to 1
+   */
+  public record BuildReport(
+      String name,
+      String partOf,
+      double progress,
+      @Nullable Long eventsLeft,
+      @Nullable Long shardsLeft,
+      @Nullable Long microsLeft) {}
 }

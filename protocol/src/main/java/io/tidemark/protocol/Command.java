@@ -9,6 +9,12 @@ public sealed interface Command {
   /** Changes the catalog. The result is the catalog version that has the change. */
   record Define(Statement.Ddl ddl) implements Command {}
 
+  /**
+   * Stops the same client's request with this sequence number, unless it has taken effect. That
+   * request's own outcome tells which.
+   */
+  record Cancel(long sequence) implements Command {}
+
   /** Pins an epoch. The result is that epoch. */
   record Pin(long epoch) implements Command {}
 

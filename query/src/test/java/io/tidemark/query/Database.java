@@ -70,9 +70,8 @@ final class Database {
   Database create(String script) {
     for (ParsedStatement statement : ParsedStatement.parseAll(script)) {
       Statement.Create create = (Statement.Create) statement.bind(catalog, List.of()).statement();
-      List<Relation> relations = new ArrayList<>(catalog.userRelations());
-      relations.add(numbered(create.relation(), new RelationId(catalog.nextId())));
-      catalog = new Catalog(catalog.version() + 1, catalog.nextId() + 1, relations);
+      catalog = catalog.adding(create.relation());
+      catalog.builds().forEach(build -> catalog = catalog.publishing(build));
     }
     dataflow = DataflowPlan.of(catalog, shards.size()).newDataflow();
     runEpoch();
@@ -139,17 +138,5 @@ final class Database {
   @SuppressWarnings("UnusedVariable") // All shards load in the same epoch.
   private Dataflow.Phase phase(RelationId view, int shard) {
     return view.value() >= firstNewId ? Dataflow.Phase.LOADING : Dataflow.Phase.LIVE;
-  }
-
-  private static Relation numbered(Relation relation, RelationId id) {
-    return switch (relation) {
-      case Relation.Source s ->
-          new Relation.Source(id, s.name(), s.columns(), s.primaryKey(), s.options(), false);
-      case Relation.Table t ->
-          new Relation.Table(id, t.name(), t.columns(), t.primaryKey(), t.notNull());
-      case Relation.View v ->
-          new Relation.View(id, v.name(), v.columns(), v.sql(), v.plan(), v.options(), false);
-      case Relation.Virtual v -> v;
-    };
   }
 }

@@ -30,7 +30,11 @@ final class Bank {
           "CREATE MATERIALIZED VIEW richest AS SELECT account, balance FROM balances ORDER BY balance DESC, account LIMIT 3",
           "CREATE TABLE notes (id BIGINT)",
           "CREATE TABLE counter (id BIGINT PRIMARY KEY, n BIGINT)",
-          "CREATE MATERIALIZED VIEW note_count AS SELECT count(*) AS notes FROM notes");
+          "CREATE MATERIALIZED VIEW note_count AS SELECT count(*) AS notes FROM notes",
+          Versions.definition(1),
+          "CREATE VIEW busy AS SELECT * FROM flows WHERE sent > 1",
+          "CREATE MATERIALIZED VIEW top_flows AS SELECT account, worth FROM busy ORDER BY worth DESC, account LIMIT 3",
+          "CREATE INDEX ON flows (sent, worth DESC)");
 
   /** Built and dropped over and over while faults go on. It replays a source and loads a view. */
   static final String LATE_VIEW =
@@ -55,6 +59,7 @@ final class Bank {
       Catalog catalog, List<String> offsets, List<String> notes) {
     SortedMap<Long, Long> balances = new TreeMap<>();
     SortedMap<Long, Long> wiresSent = new TreeMap<>();
+    SortedMap<Long, Long> chequesSent = new TreeMap<>();
     List<String> rejected = new ArrayList<>();
     for (String row : offsets) {
       String[] fields = row.split(" ", -1);
@@ -66,9 +71,7 @@ final class Bank {
         }
         balances.merge(event.payer(), -event.amount(), Long::sum);
         balances.merge(event.payee(), event.amount(), Long::sum);
-        if (fields[0].equals("wires")) {
-          wiresSent.merge(event.payer(), 1L, Long::sum);
-        }
+        (fields[0].equals("wires") ? wiresSent : chequesSent).merge(event.payer(), 1L, Long::sum);
       }
     }
     Function<Long, String> balanceRow = account -> account + " " + balances.get(account);
@@ -93,6 +96,20 @@ final class Bank {
           wiresSent.keySet().stream()
               .map(account -> balanceRow.apply(account) + " " + wiresSent.get(account)));
     }
+    long version = Versions.in(catalog);
+    Function<Long, String> worthRow = account -> account + " " + balances.get(account) * version;
+    Function<Long, String> flowRow =
+        account -> worthRow.apply(account) + " " + chequesSent.get(account);
+    List<Long> busy =
+        chequesSent.keySet().stream().filter(account -> chequesSent.get(account) > 1).toList();
+    rows.put("SELECT account, worth, sent FROM flows", chequesSent.keySet().stream().map(flowRow));
+    rows.put("SELECT * FROM busy", busy.stream().map(flowRow));
+    rows.put(
+        "SELECT * FROM top_flows",
+        busy.stream()
+            .sorted(Comparator.comparingLong(account -> -balances.get(account)))
+            .limit(3)
+            .map(worthRow));
     SortedMap<String, List<String>> expected = new TreeMap<>();
     rows.forEach((query, result) -> expected.put(query, result.sorted().toList()));
     return expected;

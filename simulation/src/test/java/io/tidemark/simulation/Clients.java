@@ -2,7 +2,9 @@ package io.tidemark.simulation;
 
 import static io.tidemark.types.SqlState.CANNOT_CONNECT_NOW;
 import static io.tidemark.types.SqlState.DUPLICATE_TABLE;
+import static io.tidemark.types.SqlState.OBJECT_IN_USE;
 import static io.tidemark.types.SqlState.QUERY_CANCELED;
+import static io.tidemark.types.SqlState.SERIALIZATION_FAILURE;
 import static io.tidemark.types.SqlState.SNAPSHOT_TOO_OLD;
 import static io.tidemark.types.SqlState.STATEMENT_COMPLETION_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -61,6 +63,7 @@ final class Clients {
     withSession(5000, this::pin);
     withSession(2000, this::readSomePin);
     withSession(3000, this::buildOrDropView);
+    withSession(2500, this::replaceView);
     simulation.afterEveryStep(this::auditNewEpoch);
   }
 
@@ -185,6 +188,21 @@ final class Clients {
         STATEMENT_COMPLETION_UNKNOWN,
         DUPLICATE_TABLE,
         QUERY_CANCELED);
+  }
+
+  private void replaceView(Session session) {
+    CompletableFuture<Boolean> cancel = new CompletableFuture<>();
+    if (simulation.random().nextInt(3) == 0) {
+      simulation.schedule(
+          Duration.ofMillis(simulation.random().nextInt(1500)), () -> cancel.complete(true));
+    }
+    referee.allowOnly(
+        referee.versions.replace(session, cancel),
+        CANNOT_CONNECT_NOW,
+        STATEMENT_COMPLETION_UNKNOWN,
+        QUERY_CANCELED,
+        OBJECT_IN_USE,
+        SERIALIZATION_FAILURE);
   }
 
   private long wallMillis() {

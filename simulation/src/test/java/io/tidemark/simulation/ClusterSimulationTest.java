@@ -41,11 +41,12 @@ class ClusterSimulationTest {
       throw failures.firstEntry().getValue();
     }
     System.out.printf(
-        "%d seeds: %d faults, %d epochs read in full, %d inserts confirmed%n",
+        "%d seeds: %d faults, %d epochs read in full, %d inserts confirmed, %d view versions served%n",
         SEEDS,
         runs.stream().mapToInt(run -> run.faults().size()).sum(),
         runs.stream().mapToInt(Run.Summary::epochsChecked).sum(),
-        runs.stream().mapToInt(Run.Summary::writesConfirmed).sum());
+        runs.stream().mapToInt(Run.Summary::writesConfirmed).sum(),
+        runs.stream().mapToInt(Run.Summary::versionsServed).sum());
     assertThat(runs).allSatisfy(run -> assertThat(run.epochsChecked()).isPositive());
   }
 

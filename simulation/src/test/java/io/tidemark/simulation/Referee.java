@@ -16,6 +16,8 @@ import java.util.concurrent.CompletionException;
 
 /** Holds everything that clients are told against the promises. */
 final class Referee {
+  final Versions versions = new Versions();
+
   private final Bank bank;
   private final Map<Long, Map<String, List<String>>> contentsByEpoch = new HashMap<>();
   private final Set<String> sentNotes = new HashSet<>();
@@ -77,6 +79,7 @@ final class Referee {
 
   void read(Floor floor, Snapshot snapshot, Map<String, List<String>> results) {
     long epoch = snapshot.epoch();
+    versions.served(snapshot);
     List<String> notes = results.get(Bank.NOTES);
     bank.expected(snapshot.catalog(), results.get(Bank.OFFSETS), notes)
         .forEach((query, rows) ->
@@ -126,7 +129,7 @@ final class Referee {
         SqlState.STATEMENT_COMPLETION_UNKNOWN);
   }
 
-  private static Throwable cause(Throwable failure) {
+  static Throwable cause(Throwable failure) {
     return failure instanceof CompletionException ? failure.getCause() : failure;
   }
 }

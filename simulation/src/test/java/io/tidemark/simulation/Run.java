@@ -27,7 +27,12 @@ final class Run {
   private final Nemesis nemesis;
 
   /** What a run did, which the seed alone decides. */
-  record Summary(int epochsChecked, int writesConfirmed, List<String> faults, Duration took) {}
+  record Summary(
+      int epochsChecked,
+      int writesConfirmed,
+      int versionsServed,
+      List<String> faults,
+      Duration took) {}
 
   private Run(long seed) {
     simulation = new Simulation(seed);
@@ -98,7 +103,11 @@ final class Run {
     List.copyOf(clients.pins())
         .forEach(epoch -> await("pinned epoch " + epoch, clients.readPin(session(), epoch)));
     return new Summary(
-        referee.epochsChecked(), referee.notesConfirmed(), nemesis.history(), simulation.now());
+        referee.epochsChecked(),
+        referee.notesConfirmed(),
+        referee.versions.servedCount(),
+        nemesis.history(),
+        simulation.now());
   }
 
   private Session session() {

@@ -66,7 +66,12 @@ final class Session {
   }
 
   CompletableFuture<Void> define(String sql) {
-    return latest().thenCompose(snapshot -> cluster.execute((Statement.Ddl) bind(sql, snapshot)));
+    return define(sql, new CompletableFuture<>());
+  }
+
+  CompletableFuture<Void> define(String sql, CompletableFuture<?> cancel) {
+    return latest()
+        .thenCompose(snapshot -> cluster.execute((Statement.Ddl) bind(sql, snapshot), cancel));
   }
 
   CompletableFuture<Long> write(String sql, long parameter) {
@@ -134,7 +139,7 @@ final class Session {
         .collect(Collectors.joining(" "));
   }
 
-  private static Statement bind(String sql, Snapshot snapshot) {
+  static Statement bind(String sql, Snapshot snapshot) {
     List<SqlType> parameters = sql.contains("$1") ? List.of(SqlType.BIGINT) : List.of();
     return PARSED
         .computeIfAbsent(sql, text -> ParsedStatement.parseAll(text).getFirst())

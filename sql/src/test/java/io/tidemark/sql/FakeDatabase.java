@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** A catalog and its tables in memory. A view holds the rows that it had when it was created. */
 final class FakeDatabase {
@@ -54,7 +53,9 @@ final class FakeDatabase {
   void apply(Statement statement) {
     Interpreter interpreter = new Interpreter(tables);
     switch (statement) {
-      case Statement.Create create -> add(create.relation());
+      case Statement.Create create -> publish(catalog.adding(create.relation()));
+      case Statement.Replace replace ->
+          publish(catalog.adding(replace.versions(), replace.replaced()));
       case Statement.Insert insert ->
           tables.get(insert.table()).addAll(interpreter.run(insert.rows()));
       case Statement.Delete delete ->
@@ -68,26 +69,16 @@ final class FakeDatabase {
     }
   }
 
-  private void add(Relation relation) {
-    RelationId id = new RelationId(catalog.nextId());
-    tables.put(id, new ArrayList<>());
-    Relation added =
-        switch (relation) {
-          case Relation.Table t ->
-              new Relation.Table(id, t.name(), t.columns(), t.primaryKey(), t.notNull());
-          case Relation.Source s ->
-              new Relation.Source(id, s.name(), s.columns(), s.primaryKey(), s.options(), false);
-          case Relation.View v -> {
-            tables.put(id, new Interpreter(tables).run(v.plan()));
-            yield new Relation.View(
-                id, v.name(), v.columns(), v.sql(), v.plan(), v.options(), false);
-          }
-          case Relation.Virtual virtual -> virtual;
-        };
-    catalog =
-        new Catalog(
-            catalog.version() + 1,
-            id.value() + 1,
-            Stream.concat(catalog.userRelations().stream(), Stream.of(added)).toList());
+  private void publish(Catalog added) {
+    catalog = added.builds().isEmpty() ? added : added.publishing(added.builds().getFirst());
+    for (Relation relation : catalog.userRelations()) {
+      if (!tables.containsKey(relation.id())) {
+        tables.put(
+            relation.id(),
+            relation instanceof Relation.View view
+                ? new Interpreter(tables).run(view.plan())
+                : new ArrayList<>());
+      }
+    }
   }
 }

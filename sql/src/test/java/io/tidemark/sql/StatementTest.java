@@ -52,13 +52,14 @@ class StatementTest {
   }
 
   @Test
-  void aViewKeepsItsQueryAsWritten() {
+  void aViewKeepsItsStatementAsWritten() {
     var create =
         (Statement.Create)
             database.statement("create or replace materialized view x (n) as SELECT  a FROM s;");
 
     assertThat(create.orReplace()).isTrue();
-    assertThat(((Relation.View) create.relation()).sql()).isEqualTo("SELECT  a FROM s");
+    assertThat(((Relation.View) create.relation()).definition().sql())
+        .isEqualTo("create or replace materialized view x (n) as SELECT  a FROM s");
     assertThat(create.relation().columns()).containsExactly(new Column("n", SqlType.INTEGER));
   }
 

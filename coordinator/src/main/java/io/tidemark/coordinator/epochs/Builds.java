@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.LogRecord;
+import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.BuildProgress;
@@ -18,6 +19,7 @@ import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,10 +44,11 @@ final class Builds {
   private final ClusterState state;
   private final SourceWatch watch;
   private final Consumer<LogRecord> log;
-  private final SortedMap<RelationId, Build> started = new TreeMap<>();
+  private final SortedMap<RelationId, Course> started = new TreeMap<>();
   private final Set<RelationId> finished = new HashSet<>();
 
-  private static final class Build {
+  /** One view's way through history. */
+  private static final class Course {
     final SortedMap<RelationId, long[]> starts = new TreeMap<>();
     final SortedMap<RelationId, long[]> goals = new TreeMap<>();
     int loadedShards;
@@ -68,14 +71,14 @@ final class Builds {
     started.keySet().retainAll(building.stream().map(Relation::id).toList());
     List<EpochPlan.Load> loads = new ArrayList<>();
     for (Relation.View view : building) {
-      Build build = started.computeIfAbsent(view.id(), _ -> start(catalog, view, sources));
-      if (build != null) {
+      Course course = started.computeIfAbsent(view.id(), _ -> start(catalog, view, sources));
+      if (course != null) {
         boolean readsTables =
             view.reads().stream()
                 .anyMatch(input -> !(catalog.get(input) instanceof Relation.Source));
-        int to = readsTables ? Math.min(shards, build.loadedShards + shardsPerLoad) : shards;
-        loads.add(new EpochPlan.Load(view.id(), build.loadedShards, to));
-        build.loadedShards = to;
+        int to = readsTables ? Math.min(shards, course.loadedShards + shardsPerLoad) : shards;
+        loads.add(new EpochPlan.Load(view.id(), course.loadedShards, to));
+        course.loadedShards = to;
       }
     }
     return loads;
@@ -97,33 +100,44 @@ final class Builds {
   }
 
   /**
-   * Publishes the views that an epoch, whose commit is on its way, has brought level with the rest.
+   * Publishes the builds whose views are all level with the rest in an epoch that is committing.
    */
   void review(Catalog catalog, CommittedEpoch epoch) {
     epoch
         .builds()
-        .forEach((id, progress) -> {
-          Build build = started.get(id);
-          if (build == null) {
-            return;
-          }
-          for (RelationId source : progress.offsets().keySet()) {
-            String stopped = state.whyStopped(source);
-            if (stopped != null) {
-              fail(id, "source %s has stopped: %s".formatted(catalog.get(source).name(), stopped));
-            }
-          }
-          boolean level =
-              progress.loadedShards() == state.placement().shards().size()
-                  && progress.offsets().entrySet().stream()
-                      .allMatch(own ->
-                          Arrays.equals(
-                              own.getValue(),
-                              requireNonNull(epoch.sources().get(own.getKey())).offsets()));
-          if (level && hasDrained(catalog, build, epoch) && finished.add(id)) {
-            log.accept(new LogRecord.FinishBuild(id, null));
-          }
-        });
+        .forEach((view, progress) ->
+            progress
+                .offsets()
+                .keySet()
+                .forEach(source -> {
+                  String stopped = state.whyStopped(source);
+                  if (stopped != null) {
+                    fail(
+                        view,
+                        "source %s has stopped: %s".formatted(catalog.get(source).name(), stopped));
+                  }
+                }));
+    for (Build build : catalog.builds()) {
+      List<RelationId> views =
+          build.adds().stream().filter(id -> catalog.get(id) instanceof Relation.View).toList();
+      if (Collections.disjoint(views, finished)
+          && views.stream().allMatch(view -> isLevel(view, epoch))
+          && views.stream().allMatch(view -> hasDrained(catalog, view, epoch))) {
+        finished.addAll(views);
+        log.accept(new LogRecord.FinishBuild(build.id(), null));
+      }
+    }
+  }
+
+  private boolean isLevel(RelationId view, CommittedEpoch epoch) {
+    BuildProgress progress = epoch.builds().get(view);
+    return progress != null
+        && started.containsKey(view)
+        && progress.loadedShards() == state.placement().shards().size()
+        && progress.offsets().entrySet().stream()
+            .allMatch(own ->
+                Arrays.equals(
+                    own.getValue(), requireNonNull(epoch.sources().get(own.getKey())).offsets()));
   }
 
   void fail(RelationId view, String reason) {
@@ -134,10 +148,18 @@ final class Builds {
     }
   }
 
-  private @Nullable Build start(
+  private @Nullable Course start(
       Catalog catalog, Relation.View view, SortedMap<RelationId, SourceProgress> sources) {
-    Build build = new Build();
+    Course course = new Course();
+    course.goalsSetNanos = clock.nanos();
     BuildProgress resumed = state.history().latest().builds().get(view.id());
+    if (resumed != null) {
+      // It must not sit an epoch out, or it would miss the changes of the shards that it has
+      // loaded.
+      course.loadedShards = resumed.loadedShards();
+      course.starts.putAll(resumed.offsets());
+      return course;
+    }
     List<RelationId> inputs =
         SourceWatch.sourcesOf(catalog).stream()
             .map(Relation::id)
@@ -149,21 +171,15 @@ final class Builds {
                 watch.found(id) == null ? !watch.isUnreachable(id) : !sources.containsKey(id))) {
       return null;
     }
-    if (resumed != null) {
-      build.loadedShards = resumed.loadedShards();
-      build.starts.putAll(resumed.offsets());
-    }
     for (RelationId source : inputs) {
       SourceMonitor.Found found = watch.found(source);
       SourceProgress progress = sources.get(source);
       if (found == null || progress == null) {
         continue;
       }
-      if (!hasPublishedReader(catalog, source)) {
-        build.goals.put(source, found.ends());
-      }
+
       List<Integer> gone = Offsets.behind(progress.origins(), found.starts());
-      if (resumed != null || gone.isEmpty()) {
+      if (gone.isEmpty()) {
         continue;
       }
       if (!"available".equals(view.options().get("history"))) {
@@ -173,15 +189,24 @@ final class Builds {
                 .formatted(catalog.get(source).name(), gone));
         return null;
       }
-      build.starts.put(source, Offsets.later(progress.origins(), found.starts()));
+      course.starts.put(source, Offsets.later(progress.origins(), found.starts()));
     }
-    build.goalsSetNanos = clock.nanos();
-    return build;
+    return course;
   }
 
   /** The first view on a source takes in what the log already holds before anyone can query it. */
-  private boolean hasDrained(Catalog catalog, Build build, CommittedEpoch epoch) {
-    for (Map.Entry<RelationId, long[]> goal : build.goals.entrySet()) {
+  private boolean hasDrained(Catalog catalog, RelationId view, CommittedEpoch epoch) {
+    Course course = requireNonNull(started.get(view));
+    for (RelationId source : requireNonNull(epoch.builds().get(view)).offsets().keySet()) {
+      if (!hasPublishedReader(catalog, source) && !watch.isUnreachable(source)) {
+        SourceMonitor.Found found = watch.found(source);
+        if (found == null) {
+          return false;
+        }
+        course.goals.putIfAbsent(source, found.ends());
+      }
+    }
+    for (Map.Entry<RelationId, long[]> goal : course.goals.entrySet()) {
       SourceProgress progress = epoch.sources().get(goal.getKey());
       boolean moving =
           !((Relation.Source) catalog.get(goal.getKey())).paused()
@@ -192,14 +217,14 @@ final class Builds {
         return false;
       }
     }
-    if (build.goals.isEmpty()
-        || clock.nanos() - build.goalsSetNanos < CLOSE_ENOUGH_NANOS
-        || ++build.rounds >= MAX_ROUNDS) {
+    if (course.goals.isEmpty()
+        || clock.nanos() - course.goalsSetNanos < CLOSE_ENOUGH_NANOS
+        || ++course.rounds >= MAX_ROUNDS) {
       return true;
     }
-    build.goals.replaceAll((source, old) ->
+    course.goals.replaceAll((source, old) ->
         watch.finding(source) instanceof SourceMonitor.Found found ? found.ends() : old);
-    build.goalsSetNanos = clock.nanos();
+    course.goalsSetNanos = clock.nanos();
     return false;
   }
 

@@ -64,17 +64,6 @@ final class EpochSummary {
             .put(feed.source(), offsets(feed, replay.view()));
       }
     }
-    // A build that waits for a source to answer after a recovery keeps what it has.
-    previous
-        .builds()
-        .forEach((view, progress) -> {
-          if (planned
-              .catalog()
-              .views()
-              .anyMatch(other -> other.building() && other.id().equals(view))) {
-            builds.putIfAbsent(view, progress);
-          }
-        });
     return new CommittedEpoch(
         planned.plan().stamp(), timeMicros, planned.catalog().version(), sources, builds, errors());
   }

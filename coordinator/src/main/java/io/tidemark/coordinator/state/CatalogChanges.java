@@ -1,16 +1,18 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.Statement.ObjectKind;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import java.util.Locale;
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Applies DDL to a catalog, with PostgreSQL's rules and errors. */
 final class CatalogChanges {
@@ -20,79 +22,110 @@ final class CatalogChanges {
   static Catalog apply(Catalog catalog, Statement.Ddl ddl) {
     return switch (ddl) {
       case Statement.Create create -> create(catalog, create);
+      case Statement.Replace replace -> replace(catalog, replace);
       case Statement.Drop drop -> drop(catalog, drop);
       case Statement.PauseSource pause -> pause(catalog, pause);
     };
   }
 
-  static Catalog publish(Catalog catalog, Relation.View view) {
-    return replace(
-        catalog,
-        new Relation.View(
-            view.id(),
-            view.name(),
-            view.columns(),
-            view.sql(),
-            view.plan(),
-            view.options(),
-            false));
-  }
-
-  static Catalog remove(Catalog catalog, Set<RelationId> ids) {
-    return new Catalog(
-        catalog.version() + 1,
-        catalog.nextId(),
-        catalog.userRelations().stream().filter(relation -> !ids.contains(relation.id())).toList());
-  }
-
   /** Finds a relation even while it is building, since its name is taken and it can be dropped. */
-  static Optional<Relation> named(Catalog catalog, String name) {
+  private static Optional<Relation> named(Catalog catalog, String name) {
+    // A published relation comes before the one that is to replace it.
     return catalog.relations().filter(relation -> relation.name().equals(name)).findFirst();
   }
 
   private static Catalog create(Catalog catalog, Statement.Create create) {
     Relation relation = create.relation();
-    if (named(catalog, relation.name()).isPresent()) {
-      if (create.ifNotExists()) {
-        return catalog;
-      }
-      if (create.orReplace()) {
-        throw SqlException.unsupported("replacing an existing materialized view");
-      }
-      throw new SqlException(
-          SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(relation.name()));
+    Relation existing = named(catalog, relation.name()).orElse(null);
+    if (existing == null) {
+      refuseIfBeingReplaced(catalog, relation.dependencies());
+      return catalog.adding(relation);
     }
-    return catalog.adding(relation);
+    if (create.ifNotExists()) {
+      return catalog;
+    }
+    if (create.orReplace()) {
+      throw existing.building() ? stillBuilding(existing) : changedMeanwhile(relation);
+    }
+    throw new SqlException(
+        SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(relation.name()));
+  }
+
+  private static Catalog replace(Catalog catalog, Statement.Replace replace) {
+    refuseIfBeingReplaced(catalog, replace.replaced());
+    List<Relation> affected = catalog.withDependents(replace.replaced().getFirst());
+    for (Relation relation : affected) {
+      if (relation.building()) {
+        throw stillBuilding(relation);
+      }
+    }
+    if (!affected.stream().map(Relation::id).toList().equals(replace.replaced())) {
+      throw changedMeanwhile(replace.versions().getFirst());
+    }
+    Set<RelationId> inputs = new TreeSet<>();
+    replace.versions().forEach(version -> inputs.addAll(version.dependencies()));
+    replace.versions().forEach(version -> inputs.remove(version.id()));
+    refuseIfBeingReplaced(catalog, inputs);
+    return catalog.adding(replace.versions(), replace.replaced());
+  }
+
+  /** What came to depend on such a relation would lose it at the switch. */
+  private static void refuseIfBeingReplaced(Catalog catalog, Collection<RelationId> relations) {
+    for (Build build : catalog.builds()) {
+      for (RelationId id : build.replaces()) {
+        if (relations.contains(id)) {
+          throw new SqlException(
+              SqlState.OBJECT_IN_USE,
+              "\"%s\" is being replaced; wait for CREATE OR REPLACE of \"%s\" to end, or cancel it"
+                  .formatted(catalog.get(id).name(), catalog.get(build.id()).name()));
+        }
+      }
+    }
+  }
+
+  private static SqlException stillBuilding(Relation relation) {
+    return new SqlException(
+        SqlState.OBJECT_IN_USE,
+        "%s \"%s\" is still being built; wait for it, or cancel it"
+            .formatted(ObjectKind.of(relation).noun(), relation.name()));
+  }
+
+  private static SqlException changedMeanwhile(Relation relation) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "\"%s\" or what depends on it was changed meanwhile; try again".formatted(relation.name()));
   }
 
   private static Catalog drop(Catalog catalog, Statement.Drop drop) {
-    SortedMap<RelationId, String> doomed = new TreeMap<>();
-    for (String name : drop.names()) {
-      if (!drop.ifExists() || named(catalog, name).isPresent()) {
-        doomed.put(require(catalog, name, drop.kind()).id(), name);
+    Set<RelationId> doomed =
+        catalog.withTheirBuilds(
+            drop.names().stream()
+                .filter(name -> !drop.ifExists() || named(catalog, name).isPresent())
+                .map(name -> require(catalog, name, drop.kind()).id())
+                .toList());
+    // Relations come after what they depend on, so one pass finds indirect dependents too.
+    for (Relation relation : catalog.userRelations()) {
+      Optional<RelationId> input =
+          relation.dependencies().stream().filter(doomed::contains).findFirst();
+      if (input.isPresent()
+          && doomed.add(relation.id())
+          && !drop.cascade()
+          && ObjectKind.of(relation) != ObjectKind.INDEX) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop %s because %s %s depends on it; use CASCADE to drop that too"
+                .formatted(
+                    catalog.get(input.get()).name(),
+                    ObjectKind.of(relation).noun(),
+                    relation.name()));
       }
     }
-    // Views come after what they read, so one pass finds indirect dependents too.
-    for (Relation.View view : catalog.views().toList()) {
-      Optional<RelationId> input = view.reads().stream().filter(doomed::containsKey).findFirst();
-      if (input.isPresent() && !doomed.containsKey(view.id())) {
-        if (!drop.cascade()) {
-          throw new SqlException(
-              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-              "cannot drop %s because materialized view %s depends on it; use CASCADE to drop that too"
-                  .formatted(doomed.get(input.get()), view.name()));
-        }
-        doomed.put(view.id(), view.name());
-      }
-    }
-    return doomed.isEmpty() ? catalog : remove(catalog, doomed.keySet());
+    return doomed.isEmpty() ? catalog : catalog.removing(doomed);
   }
 
   private static Catalog pause(Catalog catalog, Statement.PauseSource pause) {
-    Relation.Source source =
-        (Relation.Source) require(catalog, pause.name(), Statement.ObjectKind.SOURCE);
-    return replace(
-        catalog,
+    Relation.Source source = (Relation.Source) require(catalog, pause.name(), ObjectKind.SOURCE);
+    return catalog.updating(
         new Relation.Source(
             source.id(),
             source.name(),
@@ -102,36 +135,18 @@ final class CatalogChanges {
             pause.paused()));
   }
 
-  private static Relation require(Catalog catalog, String name, Statement.ObjectKind kind) {
-    String noun = kind.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  private static Relation require(Catalog catalog, String name, ObjectKind kind) {
     Relation relation =
         named(catalog, name)
             .orElseThrow(() ->
                 new SqlException(
-                    SqlState.UNDEFINED_TABLE, "%s \"%s\" does not exist".formatted(noun, name)));
+                    kind == ObjectKind.INDEX ? SqlState.UNDEFINED_OBJECT : SqlState.UNDEFINED_TABLE,
+                    "%s \"%s\" does not exist".formatted(kind.noun(), name)));
     if (relation.id().value() < Catalog.FIRST_USER_ID) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE, "\"%s\" is a system table".formatted(name));
     }
-    boolean fits =
-        switch (kind) {
-          case SOURCE -> relation instanceof Relation.Source;
-          case TABLE -> relation instanceof Relation.Table;
-          case MATERIALIZED_VIEW -> relation instanceof Relation.View;
-        };
-    if (!fits) {
-      throw new SqlException(
-          SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s".formatted(name, noun));
-    }
+    kind.require(relation);
     return relation;
-  }
-
-  private static Catalog replace(Catalog catalog, Relation changed) {
-    return new Catalog(
-        catalog.version() + 1,
-        catalog.nextId(),
-        catalog.userRelations().stream()
-            .map(old -> old.id().equals(changed.id()) ? changed : old)
-            .toList());
   }
 }

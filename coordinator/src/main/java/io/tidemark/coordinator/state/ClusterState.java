@@ -2,8 +2,8 @@ package io.tidemark.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
@@ -21,7 +21,6 @@ import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -129,7 +128,7 @@ public final class ClusterState {
       }
       case LogRecord.Submitted request -> {
         if (receiptsOf(request.gateway(), request.id()).isNew(request.id())) {
-          replies.add(settle(request, run(request)));
+          replies.add(settle(request, run(request, replies)));
           failDroppedBuilds(replies);
         }
       }
@@ -140,10 +139,14 @@ public final class ClusterState {
     return replies;
   }
 
-  private Outcome run(LogRecord.Submitted request) {
+  private Outcome run(LogRecord.Submitted request, List<Reply> replies) {
     try {
       return switch (request.command()) {
         case Command.Define(var ddl) -> define(request, ddl);
+        case Command.Cancel(long sequence) -> {
+          cancel(request, sequence, replies);
+          yield done(sequence);
+        }
         case Command.Pin(long epoch) -> {
           history.pin(epoch);
           yield done(epoch);
@@ -169,45 +172,63 @@ public final class ClusterState {
     if (ddl instanceof Statement.PauseSource(String name, boolean paused) && !paused) {
       stoppedSources.remove(after.find(name).orElseThrow().id());
     }
-    if (after.nextId() > before.nextId()
-        && after.userRelations().getLast() instanceof Relation.View view) {
-      builds.put(view.id(), request);
+    if (after.builds().size() > before.builds().size()) {
+      builds.put(after.builds().getLast().id(), request);
       return new Outcome.Pending();
     }
     return done(after.version());
   }
 
-  private void finishBuild(LogRecord.FinishBuild finish, List<Reply> replies) {
-    LogRecord.Submitted request = builds.remove(finish.view());
-    if (request == null) {
+  private void cancel(LogRecord.Submitted request, long sequence, List<Reply> replies) {
+    RequestId target = new RequestId(request.id().client(), sequence, request.id().settledBelow());
+    Outcome.Failed cancelled =
+        new Outcome.Failed(
+            SqlState.QUERY_CANCELED, "the statement was cancelled and had no effect");
+    if (receiptsOf(request.gateway(), target).isNew(target)) {
+      // The cancel has overtaken it. The receipt keeps it from running when it arrives.
+      replies.add(settle(request.gateway(), target, cancelled));
       return;
     }
-    Catalog catalog = history.newestCatalog();
-    if (finish.failure() == null) {
-      history.define(CatalogChanges.publish(catalog, (Relation.View) catalog.get(finish.view())));
-      replies.add(settle(request, done(history.newestCatalog().version())));
-    } else {
-      history.define(CatalogChanges.remove(catalog, Set.of(finish.view())));
-      replies.add(settle(request, finish.failure()));
+    for (RelationId view : List.copyOf(builds.keySet())) {
+      RequestId id = requireNonNull(builds.get(view)).id();
+      if (id.client() == target.client() && id.sequence() == sequence) {
+        finishBuild(new LogRecord.FinishBuild(view, cancelled), replies);
+      }
     }
+  }
+
+  private void finishBuild(LogRecord.FinishBuild finish, List<Reply> replies) {
+    Catalog catalog = history.newestCatalog();
+    Build build = catalog.buildOf(finish.view()).orElse(null);
+    if (build == null) {
+      return;
+    }
+    Outcome failure = finish.failure();
+    Catalog after = failure == null ? catalog.publishing(build) : catalog.removing(build.adds());
+    history.define(after);
+    replies.add(
+        settle(
+            requireNonNull(builds.remove(build.id())),
+            failure == null ? done(after.version()) : failure));
   }
 
   private void failDroppedBuilds(List<Reply> replies) {
     for (RelationId view : List.copyOf(builds.keySet())) {
       if (history.newestCatalog().find(view).isEmpty()) {
-        Outcome dropped =
-            new Outcome.Failed(
-                SqlState.QUERY_CANCELED, "the view was dropped while it was being built");
+        Outcome dropped = new Outcome.Failed(SqlState.QUERY_CANCELED, "a DROP has ended the build");
         replies.add(settle(requireNonNull(builds.remove(view)), dropped));
       }
     }
   }
 
   private Reply settle(LogRecord.Submitted request, Outcome outcome) {
-    RequestId id = request.id();
-    Receipts updated = receiptsOf(request.gateway(), id).with(id, outcome);
-    receipts.computeIfAbsent(request.gateway(), _ -> new TreeMap<>()).put(id.client(), updated);
-    return new Reply(request.gateway(), new ToGateway.Settled(id, outcome));
+    return settle(request.gateway(), request.id(), outcome);
+  }
+
+  private Reply settle(NodeId gateway, RequestId id, Outcome outcome) {
+    Receipts updated = receiptsOf(gateway, id).with(id, outcome);
+    receipts.computeIfAbsent(gateway, _ -> new TreeMap<>()).put(id.client(), updated);
+    return new Reply(gateway, new ToGateway.Settled(id, outcome));
   }
 
   private static Outcome done(Object result) {

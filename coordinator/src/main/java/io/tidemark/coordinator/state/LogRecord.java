@@ -41,7 +41,7 @@ public sealed interface LogRecord {
   /** A gateway's command. */
   record Submitted(NodeId gateway, RequestId id, Command command) implements LogRecord {}
 
-  /** Publishes a view that has caught up, or drops one that cannot. */
+  /** Publishes the build that adds a view, or drops all of it because it cannot catch up. */
   record FinishBuild(RelationId view, Outcome.@Nullable Failed failure) implements LogRecord {}
 
   /** Stops a source that cannot go on without skipping or repeating events. */

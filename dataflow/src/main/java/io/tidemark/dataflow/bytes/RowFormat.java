@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.bytes;
 
+import io.tidemark.plan.SortKey;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
@@ -29,12 +30,24 @@ public final class RowFormat {
   private int[] cursors = {};
 
   public RowFormat(List<SqlType> types, List<Integer> key) {
+    this(types, key, KeyCodec.of(types, key));
+  }
+
+  /** Returns the format whose keys sort in the given order. */
+  public static RowFormat ordered(List<SqlType> types, List<SortKey> key) {
+    return new RowFormat(
+        types,
+        key.stream().map(SortKey::column).toList(),
+        new KeyCodec(SortKey.fields(key, types)));
+  }
+
+  private RowFormat(List<SqlType> types, List<Integer> key, KeyCodec keyCodec) {
     List<Integer> rest =
         IntStream.range(0, types.size())
             .filter(column -> !key.contains(column) || !KeyCodec.isLossless(types.get(column)))
             .boxed()
             .toList();
-    keyCodec = KeyCodec.of(types, key);
+    this.keyCodec = keyCodec;
     restCodec = RowCodec.of(types, rest);
     hasRest = !rest.isEmpty();
     keyColumns = Batch.vectorsOf(keyCodec.types());

@@ -1,10 +1,19 @@
 package io.tidemark.dataflow.graph;
 
+import io.tidemark.plan.SortKey;
 import io.tidemark.types.SqlType;
 import java.util.List;
 
-/** One input of a node: the union of some edges, brought to the shards that it asks for. */
-public record Input(List<Edge> edges, Placement placement) {
+/**
+ * One input of a node: the union of some edges, brought to the shards that it asks for.
+ *
+ * @param key the columns that each encoded row starts with, of which those of the placement lead
+ */
+public record Input(List<Edge> edges, Placement placement, List<SortKey> key) {
+  public Input(List<Edge> edges, Placement placement) {
+    this(edges, placement, SortKey.ascending(placement.shardColumns()));
+  }
+
   public List<SqlType> types() {
     return edges.getFirst().pipeline().types();
   }

@@ -7,6 +7,7 @@ import io.tidemark.dataflow.topn.CandidateFilter;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SortKey;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
@@ -32,6 +33,9 @@ final class ViewCompiler {
 
   ViewGraph compile() {
     List<Edge> rows = edges(view.plan());
+    if (view.isIndex()) {
+      return stored(new Input(rows, indexPlacement(rows.getFirst()), view.indexKey()));
+    }
     if (rows.size() == 1
         && rows.getFirst().origin() instanceof Edge.Upstream
         && nodes.getLast() instanceof Node.Grouping grouping) {
@@ -59,8 +63,25 @@ final class ViewCompiler {
   /** Stores the rows in the shards where they already are, if their columns tell which. */
   private ViewGraph storedApart(List<Edge> rows) {
     Input inPlace = new Input(rows, rows.getFirst().traits().placement());
-    Input input = inPlace.isInPlace() ? inPlace : new Input(rows, new Placement.Scattered());
-    boolean ordered = !input.placement().shardColumns().isEmpty();
+    return stored(inPlace.isInPlace() ? inPlace : new Input(rows, new Placement.Scattered()));
+  }
+
+  /**
+   * An index's first column picks the shard, so that a look-up reads one. A descending one is for
+   * ranges and orders, which read all shards anyway, so those rows need not move.
+   */
+  private Placement indexPlacement(Edge rows) {
+    if (rows.satisfies(Placement.singleton())) {
+      return Placement.singleton();
+    }
+    SortKey first = view.indexKey().getFirst();
+    return first.descending() || first.nullsFirst()
+        ? new Placement.Unmoved()
+        : new Placement.ByColumns(List.of(first.column()));
+  }
+
+  private ViewGraph stored(Input input) {
+    boolean ordered = !input.key().isEmpty();
     nodes.add(new Node.Storing(input, new TableId(view.id(), ViewGraph.STORED_PART, ordered)));
     return new ViewGraph(
         view, List.copyOf(nodes), Pipeline.identity(input.types()), input.traits());

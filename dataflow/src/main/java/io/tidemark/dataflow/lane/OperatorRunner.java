@@ -17,9 +17,7 @@ final class OperatorRunner implements NodeRunner {
   OperatorRunner(Node node, Operator operator) {
     this.operator = operator;
     codecs =
-        node.inputs().stream()
-            .map(input -> new CountedRows(input.types(), input.placement().shardColumns()))
-            .toList();
+        node.inputs().stream().map(input -> new CountedRows(input.types(), input.key())).toList();
   }
 
   @Override

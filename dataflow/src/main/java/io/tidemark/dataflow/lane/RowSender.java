@@ -12,7 +12,7 @@ final class RowSender extends Sender {
 
   RowSender(Route route, Destination destination, ErrorLog errors) {
     super(route.view(), route.edge().pipeline(), errors);
-    codec = new CountedRows(route.input().types(), route.input().placement().shardColumns());
+    codec = new CountedRows(route.input().types(), route.input().key());
     this.destination = destination;
   }
 

@@ -14,7 +14,7 @@ final class StoringRunner implements NodeRunner {
 
   StoringRunner(Node.Storing node) {
     table = node.table();
-    rows = new CountedRows(node.input().types(), node.input().placement().shardColumns());
+    rows = new CountedRows(node.input().types(), node.input().key());
   }
 
   @Override

@@ -2,19 +2,20 @@ package io.tidemark.dataflow.layout;
 
 import io.tidemark.dataflow.graph.Placement;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SortKey;
 import io.tidemark.storage.TableId;
 import java.util.BitSet;
 import java.util.List;
 
 /**
  * A relation with no known unique key. The stored key is the whole row, starting with the columns
- * that pick its shard, and the value is how often the row occurs.
+ * that pick its shard or with an index's key, and the value is how often the row occurs.
  */
-record CountedLayout(Relation relation, TableId table, Placement placement)
+record CountedLayout(Relation relation, TableId table, Placement placement, List<SortKey> keyOrder)
     implements StoredLayout {
   @Override
   public List<Integer> keyColumns() {
-    return placement.shardColumns();
+    return keyOrder.stream().map(SortKey::column).toList();
   }
 
   @Override
@@ -24,17 +25,19 @@ record CountedLayout(Relation relation, TableId table, Placement placement)
 
   @Override
   public int shardKeyLength() {
-    return placement instanceof Placement.Scattered ? Integer.MAX_VALUE : keyColumns().size();
+    return placement instanceof Placement.ByColumns(List<Integer> columns)
+        ? columns.size()
+        : Integer.MAX_VALUE;
   }
 
   @Override
   public RowReader newReader(BitSet wanted) {
-    return new CountedRows(relation.types(), keyColumns())::decode;
+    return new CountedRows(relation.types(), keyOrder)::decode;
   }
 
   @Override
   public RowWriter newWriter() {
-    CountedRows rows = new CountedRows(relation.types(), keyColumns());
+    CountedRows rows = new CountedRows(relation.types(), keyOrder);
     return (changes, state) -> {
       rows.sum(rows.encodeRows(changes), rows.encodeWeights(changes));
       rows.addSumsTo(state, table);

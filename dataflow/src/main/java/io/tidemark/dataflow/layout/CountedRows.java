@@ -4,6 +4,7 @@ import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.plan.SortKey;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
@@ -27,8 +28,8 @@ public final class CountedRows {
   private long[] weights = {};
 
   /** Makes the form in which some columns lead, encoded as a key. */
-  public CountedRows(List<SqlType> types, List<Integer> leadingColumns) {
-    format = new RowFormat(types, leadingColumns);
+  public CountedRows(List<SqlType> types, List<SortKey> leadingColumns) {
+    format = RowFormat.ordered(types, leadingColumns);
   }
 
   public BytesVector encodeRows(Batch batch) {

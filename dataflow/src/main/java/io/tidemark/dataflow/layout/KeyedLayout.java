@@ -39,7 +39,7 @@ record KeyedLayout(Relation.Table relation, TableId table) implements StoredLayo
   @Override
   public RowWriter newWriter() {
     RowFormat format = newFormat();
-    CountedRows netChanges = new CountedRows(relation.types(), keyColumns());
+    CountedRows netChanges = new CountedRows(relation.types(), keyOrder());
     return (changes, state) -> {
       // A row may be added and taken away again, so only net changes can be put in order.
       Batch net = netChanges.consolidate(changes);

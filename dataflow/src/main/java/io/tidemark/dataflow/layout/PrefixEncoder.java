@@ -4,6 +4,7 @@ import io.tidemark.dataflow.exchange.Partitioner;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import io.tidemark.types.codec.Field;
 import io.tidemark.types.codec.KeyCodec;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,8 +15,9 @@ final class PrefixEncoder implements KeyEncoder {
   private final KeyCodec codec;
   private final @Nullable Partitioner partitioner;
 
-  PrefixEncoder(List<SqlType> types, int shardKeyLength, int shardCount) {
-    codec = KeyCodec.of(types);
+  PrefixEncoder(List<Field> key, int shardKeyLength, int shardCount) {
+    codec = new KeyCodec(IntStream.range(0, key.size()).mapToObj(i -> key.get(i).at(i)).toList());
+    List<SqlType> types = codec.types();
     partitioner =
         shardKeyLength > types.size() ? null : Partitioner.of(types, shardKeyLength, shardCount);
   }

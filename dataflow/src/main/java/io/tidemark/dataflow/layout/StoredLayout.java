@@ -7,11 +7,11 @@ import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.graph.ViewGraphs;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SortKey;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
-import io.tidemark.types.SqlType;
 import java.util.BitSet;
 import java.util.List;
 
@@ -24,7 +24,7 @@ public sealed interface StoredLayout permits GroupedLayout, CountedLayout, Keyed
     return switch (catalog.get(relation)) {
       case Relation.View view -> of(new ViewGraphs(catalog).of(view));
       case Relation.Table table -> of(table);
-      case Relation.Source _, Relation.Virtual _ ->
+      case Relation.Source _, Relation.Virtual _, Relation.PlainView _ ->
           throw new InvariantViolation("relation %s is not stored".formatted(relation));
     };
   }
@@ -33,7 +33,7 @@ public sealed interface StoredLayout permits GroupedLayout, CountedLayout, Keyed
     return switch (graph.nodes().getLast()) {
       case Node.Grouping grouping -> new GroupedLayout(graph.view(), grouping, graph.output());
       case Node.Storing(Input input, TableId table) ->
-          new CountedLayout(graph.view(), table, input.placement());
+          new CountedLayout(graph.view(), table, input.placement(), input.key());
       default -> throw new InvariantViolation(graph.view().name() + " ends without a table");
     };
   }
@@ -41,7 +41,9 @@ public sealed interface StoredLayout permits GroupedLayout, CountedLayout, Keyed
   static StoredLayout of(Relation.Table table) {
     boolean keyed = !table.primaryKey().isEmpty();
     TableId id = new TableId(table.id(), ViewGraph.STORED_PART, keyed);
-    return keyed ? new KeyedLayout(table, id) : new CountedLayout(table, id, Placement.singleton());
+    return keyed
+        ? new KeyedLayout(table, id)
+        : new CountedLayout(table, id, Placement.singleton(), List.of());
   }
 
   Relation relation();
@@ -51,6 +53,11 @@ public sealed interface StoredLayout permits GroupedLayout, CountedLayout, Keyed
 
   /** Returns the columns that each stored key starts with, in order. There may be none. */
   List<Integer> keyColumns();
+
+  /** Returns how the {@link #keyColumns} sort. */
+  default List<SortKey> keyOrder() {
+    return SortKey.ascending(keyColumns());
+  }
 
   /**
    * Returns whether {@link #keyColumns} make up the whole key, so that a row can be fetched with a
@@ -71,9 +78,10 @@ public sealed interface StoredLayout permits GroupedLayout, CountedLayout, Keyed
 
   /** Returns an encoder of the first {@code columnCount} key columns, for one thread. */
   default KeyEncoder newKeyEncoder(int columnCount, int shardCount) {
-    List<SqlType> types =
-        keyColumns().subList(0, columnCount).stream().map(relation().types()::get).toList();
-    return new PrefixEncoder(types, shardKeyLength(), shardCount);
+    return new PrefixEncoder(
+        SortKey.fields(keyOrder().subList(0, columnCount), relation().types()),
+        shardKeyLength(),
+        shardCount);
   }
 
   /** Returns a decoder for one thread. Columns that are not wanted may be empty vectors. */

@@ -1,7 +1,6 @@
 package io.tidemark.gateway.execution;
 
 import io.tidemark.gateway.session.Session;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -45,12 +44,10 @@ final class Definitions {
   private static String tag(Statement.Ddl ddl) {
     return switch (ddl) {
       case Statement.Create create ->
-          switch (create.relation()) {
-            case Relation.Source _ -> "CREATE SOURCE";
-            case Relation.View _ -> "CREATE MATERIALIZED VIEW";
-            case Relation.Table _, Relation.Virtual _ -> "CREATE TABLE";
-          };
-      case Statement.Drop drop -> "DROP " + drop.kind().name().replace('_', ' ');
+          "CREATE " + Statement.ObjectKind.of(create.relation()).keywords();
+      case Statement.Replace replace ->
+          "CREATE " + Statement.ObjectKind.of(replace.versions().getFirst()).keywords();
+      case Statement.Drop drop -> "DROP " + drop.kind().keywords();
       case Statement.PauseSource _ -> "ALTER SOURCE";
     };
   }

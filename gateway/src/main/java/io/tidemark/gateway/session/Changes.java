@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class Changes {
   private final Services services;
   private @Nullable CompletableFuture<?> latest;
+  private @Nullable CompletableFuture<Boolean> cancel;
   private boolean definitionsChanged;
 
   Changes(Services services) {
@@ -24,6 +25,15 @@ public final class Changes {
   /** Notes that the client gets the latest change's outcome. */
   public void settle() {
     latest = null;
+    cancel = null;
+  }
+
+  /**
+   * Asks the cluster to stop the DDL that is on its way, whose outcome then tells whether it did.
+   * Returns false if there is none, or if that was asked before.
+   */
+  public boolean askToCancel() {
+    return cancel != null && cancel.complete(true);
   }
 
   /** Returns whether DDL has taken effect since the implicit transaction began. */
@@ -46,15 +56,17 @@ public final class Changes {
   }
 
   public CompletableFuture<?> apply(Statement.Ddl ddl) {
+    CompletableFuture<Boolean> stop = new CompletableFuture<>();
+    cancel = stop;
     if (ddl instanceof Statement.Create create
         && create.relation() instanceof Relation.Source source) {
       return track(
           services
               .validateSource()
               .apply(source)
-              .thenCompose(_ -> services.cluster().execute(ddl)));
+              .thenCompose(_ -> services.cluster().execute(ddl, stop)));
     }
-    return track(services.cluster().execute(ddl));
+    return track(services.cluster().execute(ddl, stop));
   }
 
   private <T extends @Nullable Object> CompletableFuture<T> track(CompletableFuture<T> change) {

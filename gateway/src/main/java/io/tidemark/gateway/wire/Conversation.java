@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 /** Handles a started session's messages in order, and recovers from errors as the protocol says. */
 final class Conversation implements AutoCloseable {
   private static final int MESSAGES_PER_TURN = 256;
+
+  /** How long cancelled DDL waits to learn whether it took effect. */
+  private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(5);
+
   private static final String DDL_STANDS =
       "CREATE, ALTER and DROP statements that completed before this error have taken effect, and so"
           + " has everything before them.";
@@ -81,6 +85,12 @@ final class Conversation implements AutoCloseable {
   /** Ends the running statement, if there is one. */
   void cancel(String reason) {
     if (task == null) {
+      return;
+    }
+    if (session.changes().askToCancel()) {
+      stopTimeout();
+      timeout =
+          loop.schedule(() -> timeOut(reason), CANCEL_PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
       return;
     }
     fail(
@@ -192,6 +202,10 @@ final class Conversation implements AutoCloseable {
   private void endTask() {
     task = null;
     session.textDone();
+    stopTimeout();
+  }
+
+  private void stopTimeout() {
     if (timeout != null) {
       timeout.cancel(false);
       timeout = null;
@@ -201,12 +215,13 @@ final class Conversation implements AutoCloseable {
   private void startTimeout() {
     Duration limit = session.variables().current().statementTimeout();
     if (timeout == null && !limit.isZero()) {
-      timeout = loop.schedule(this::timeOut, limit.toNanos(), TimeUnit.NANOSECONDS);
+      timeout =
+          loop.schedule(() -> timeOut("statement timeout"), limit.toNanos(), TimeUnit.NANOSECONDS);
     }
   }
 
-  private void timeOut() {
-    cancel("statement timeout");
+  private void timeOut(String reason) {
+    cancel(reason);
     session.waiter().yieldToOthers();
   }
 

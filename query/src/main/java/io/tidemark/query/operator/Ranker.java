@@ -5,12 +5,10 @@ import io.tidemark.plan.SortKey;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
-import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.Field;
 import io.tidemark.types.codec.RowOrder;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Numbers rows that come sorted by partition and order, and passes those whose place is wanted. If
@@ -35,20 +33,13 @@ public final class Ranker implements RowSource {
     this.plan = plan;
     this.lastPlace = new RowWindow(plan.offset(), plan.limit()).end();
     this.partition = new RowOrder(Field.of(shape.types(), plan.partition()));
-    this.order = new RowOrder(fieldsOf(plan.order(), shape.types()));
+    this.order = new RowOrder(SortKey.fields(plan.order(), shape.types()));
     this.previous = new RowBuffer(shape);
     this.output = new RowBuffer(shape);
     this.columns = Arrays.copyOf(output.columns(), plan.types().size());
     if (plan.emitsPlace()) {
       columns[columns.length - 1] = places;
     }
-  }
-
-  public static List<Field> fieldsOf(List<SortKey> order, List<SqlType> types) {
-    return order.stream()
-        .map(key ->
-            new Field(key.column(), types.get(key.column()), key.descending(), key.nullsFirst()))
-        .toList();
   }
 
   @Override

@@ -20,7 +20,7 @@ final class Layouts {
   /** Returns a relation's layout, unless its rows are not stored. */
   Optional<StoredLayout> of(RelationId relation) {
     return switch (catalog.get(relation)) {
-      case Relation.Virtual _, Relation.Source _ -> Optional.empty();
+      case Relation.Virtual _, Relation.PlainView _, Relation.Source _ -> Optional.empty();
       case Relation.Table _, Relation.View _ ->
           Optional.of(known.computeIfAbsent(relation, id -> StoredLayout.of(catalog, id)));
     };

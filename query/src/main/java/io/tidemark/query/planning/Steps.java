@@ -85,7 +85,7 @@ final class Steps {
   /** Plans the sorted rows up to the end of a sort's window, with those before its start. */
   static RowSource.Factory leadingRows(Rel.Sort sort, BitSet needed, RowSource.Factory input) {
     Shape shape = new Shape(sort.types(), inputColumns(sort, needed));
-    List<Field> order = Ranker.fieldsOf(sort.order(), shape.types());
+    List<Field> order = SortKey.fields(sort.order(), shape.types());
     return execution ->
         new Sorter(execution, input.create(execution), order, RowWindow.of(execution, sort), shape);
   }
@@ -98,7 +98,7 @@ final class Steps {
   private static RowSource.Factory rank(Rel.TopN top, RowSource.Factory input) {
     Shape shape = Shape.whole(top.input().types());
     List<Field> order = new ArrayList<>(Field.of(shape.types(), top.partition()));
-    order.addAll(Ranker.fieldsOf(top.order(), shape.types()));
+    order.addAll(SortKey.fields(top.order(), shape.types()));
     order.addAll(Field.all(shape.types()));
     boolean numbersRows = top.ranking() == Rel.Ranking.ROW_NUMBER;
     RowWindow window =

@@ -16,12 +16,19 @@ definition
   | 'create' 'table' ifNotExists? qualifiedName tableElements withOptions?        # createTable
   | 'create' ('or' replace='replace')? 'materialized' 'view' ifNotExists? qualifiedName
       nameList? withOptions? 'as' query ('with' 'data')?                          # createView
-  | 'drop' (kind='source' | kind='table' | kind='materialized' 'view') ('if' exists='exists')?
-      qualifiedName (',' qualifiedName)* (cascade='cascade' | 'restrict')?    # drop
+  | 'create' ('or' replace='replace')? 'view' qualifiedName
+        nameList? withOptions? 'as' query                                           # createPlainView
+    | 'create' 'index' 'concurrently'? (ifNotExists? index=name)? 'on' qualifiedName
+        ('using' method=name)? '(' indexKey (',' indexKey)* ')'
+        withOptions? ('where' expression)?                                          # createIndex
+    | 'drop' (kind='source' | kind='table' | kind='materialized' 'view' | kind='view'
+        | kind='index' 'concurrently'?) ('if' exists='exists')?
+        qualifiedName (',' qualifiedName)* (cascade='cascade' | 'restrict')?    # drop
   | 'alter' 'source' qualifiedName (pause='pause' | 'resume')                 # alterSource
   ;
 
 ifNotExists: 'if' 'not' 'exists';
+indexKey: (name | expression) ('asc' | descending='desc')? ('nulls' nulls=('first' | 'last'))?;
 tableElements: '(' (tableElement (',' tableElement)*)? ')';
 tableElement: ('constraint' name)? 'primary' 'key' nameList | columnDefinition;
 columnDefinition: name type columnConstraint*;
@@ -232,7 +239,8 @@ bareLabel
   : NAME | QUOTED_NAME | 'abort' | 'alter' | 'at' | 'begin' | 'between' | 'by' | 'cascade'
   | 'characteristics' | 'commit' | 'committed' | 'copy' | 'csv' | 'data' | 'deallocate' | 'decimal'
   | 'delete' | 'delimiter' | 'discard' | 'double' | 'drop' | 'encoding' | 'escape' | 'exists'
-  | 'extract' | 'first' | 'header' | 'if' | 'insert' | 'interval' | 'isolation' | 'key' | 'last'
+  | 'extract' | 'first' | 'header' | 'if' | 'index'
+    | 'insert' | 'interval' | 'isolation' | 'key' | 'last'
   | 'level' | 'local' | 'materialized' | 'next' | 'nulls' | 'numeric' | 'partition' | 'pause'
   | 'pg_catalog' | 'position' | 'prepare' | 'program' | 'quote' | 'read' | 'repeatable' | 'replace'
   | 'reset' | 'restrict' | 'resume' | 'rollback' | 'row' | 'rows' | 'serializable' | 'session'

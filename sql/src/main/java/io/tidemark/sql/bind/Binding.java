@@ -3,8 +3,11 @@ package io.tidemark.sql.bind;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Definition;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
+import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
+import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.logical.ColumnIds;
@@ -15,11 +18,15 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.HashMap;
 import java.util.Map;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
 
 /** The state of binding one statement. */
 public final class Binding {
   private final Catalog catalog;
   private final boolean definesView;
+  private final boolean readsSources;
+  private final Inputs inputs;
   private final ColumnIds ids = new ColumnIds();
   private final Subqueries subqueries = new Subqueries(ids);
   private final Typing typing;
@@ -27,12 +34,32 @@ public final class Binding {
   private long expressionNodes;
   private int tables;
 
-  public Binding(Catalog catalog, Parameters parameters, boolean definesView) {
+  /**
+   * Starts to bind a statement.
+   *
+   * @param earlier what the statement defined when it was first bound, if it is bound again
+   */
+  public Binding(
+      Catalog catalog,
+      Parameters parameters,
+      ParserRuleContext statement,
+      @Nullable Definition earlier) {
     this.catalog = catalog;
-    this.definesView = definesView;
+    this.definesView = statement instanceof CreateViewContext;
+    this.readsSources = statement instanceof DefinitionContext;
+    this.inputs = new Inputs(earlier);
     this.typing = new Typing(parameters);
   }
 
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  public Inputs inputs() {
+    return inputs;
+  }
+
+  /** Returns whether the statement defines a materialized view. */
   public boolean definesView() {
     return definesView;
   }
@@ -62,7 +89,10 @@ public final class Binding {
   /** Finds a relation whose rows the statement may read. */
   public Relation readable(QualifiedNameContext written) {
     Relation relation = relation(written);
-    if (relation instanceof Relation.Source && !definesView) {
+    if (relation instanceof Relation.View view && view.isIndex()) {
+      throw Errors.of(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is an index", relation.name());
+    }
+    if (relation instanceof Relation.Source && !readsSources) {
       throw Errors.of(
           SqlState.FEATURE_NOT_SUPPORTED,
           "selecting from the source \"%s\" is not supported:"

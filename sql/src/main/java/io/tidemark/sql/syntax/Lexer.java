@@ -66,8 +66,8 @@ public final class Lexer {
   public String value() {
     String text = sql.substring(start, end);
     return switch (kind) {
-      case WORD -> truncate(Ascii.toLowerCase(text));
-      case QUOTED_NAME -> truncate(text.substring(1, text.length() - 1).replace("\"\"", "\""));
+      case WORD -> truncate(Ascii.toLowerCase(text), 0);
+      case QUOTED_NAME -> truncate(text.substring(1, text.length() - 1).replace("\"\"", "\""), 0);
       case STRING -> stringValue();
       case NUMBER, PARAMETER, OPERATOR, PUNCTUATION, END -> text;
     };
@@ -290,8 +290,9 @@ public final class Lexer {
     return new SqlException(SqlState.SYNTAX_ERROR, problem + " at or near \"" + near + "\"");
   }
 
-  private static String truncate(String name) {
-    int bytes = 0;
+  /** Cuts a name to the length that names may have, less some bytes. */
+  public static String truncate(String name, int spareBytes) {
+    int bytes = spareBytes;
     for (int i = 0; i < name.length(); i = name.offsetByCodePoints(i, 1)) {
       int point = name.codePointAt(i);
       bytes += point < 0x80 ? 1 : point < 0x800 ? 2 : point < 0x10000 ? 3 : 4;

@@ -24,7 +24,8 @@ final class UnsupportedSyntax {
           commit prepared, rollback prepared, discard plans, discard sequences, discard temp,
           set role, set constraints, set schema, set names, set transaction snapshot,
           set session authorization, reset session authorization, show session authorization,
-          alter table, alter materialized view, create unique index, create or replace view,
+          alter table, alter materialized view, alter view, alter index, create unique index,
+
           create or replace function, create or replace procedure, create temp, create temporary,
           create unlogged, create recursive, create global, create local\
           """);
@@ -33,9 +34,9 @@ final class UnsupportedSyntax {
       phrases(
           """
           access method, aggregate, cast, collation, conversion, database, default privileges,
-          domain, event trigger, extension, foreign, function, group, index, language, operator,
+          domain, event trigger, extension, foreign, function, group, language, operator,
           owned, policy, procedure, publication, role, routine, rule, schema, sequence, server,
-          statistics, subscription, system, tablespace, text search, trigger, type, user, view\
+          statistics, subscription, system, tablespace, text search, trigger, type, user\
           """);
 
   private static final List<Phrase> CLAUSES =
@@ -73,7 +74,8 @@ final class UnsupportedSyntax {
           "create",
           phrases(
               """
-              default = DEFAULT for a column, collate = COLLATE for a column, exclude,
+              default = DEFAULT for a column, collate = COLLATE for a column, exclude, include,
+              with check option, with ? check option = WITH CHECK OPTION,
               table ? as = CREATE TABLE AS, table ? . ? as = CREATE TABLE AS,
               table if not exists ? as = CREATE TABLE AS, ( like = CREATE TABLE LIKE\
               """),

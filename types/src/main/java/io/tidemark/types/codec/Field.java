@@ -20,4 +20,9 @@ public record Field(int column, SqlType type, boolean descending, boolean nullsF
   public static List<Field> of(List<SqlType> types, List<Integer> columns) {
     return columns.stream().map(column -> ascending(column, types.get(column))).toList();
   }
+
+  /** Returns the same field in another column. */
+  public Field at(int otherColumn) {
+    return new Field(otherColumn, type, descending, nullsFirst);
+  }
 }

@@ -15,6 +15,7 @@ import io.tidemark.sql.bind.Output;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.scalar.Clause;
 import io.tidemark.sql.grammar.SqlParser.AliasContext;
+import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
 import io.tidemark.sql.grammar.SqlParser.DerivedTableContext;
 import io.tidemark.sql.grammar.SqlParser.FromContext;
 import io.tidemark.sql.grammar.SqlParser.FromPrimaryContext;
@@ -27,6 +28,7 @@ import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Node;
 import io.tidemark.sql.logical.Nodes;
 import io.tidemark.sql.subquery.Subqueries;
+import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
@@ -112,14 +114,27 @@ final class FromBinder {
       return new Bound(query.node(), namespace(name, alias, query.outputs(), List.of()));
     }
     Relation relation = binding.readable(written);
+    if (relation instanceof Relation.PlainView view) {
+      BoundQuery query = binding.inputs().inside(view, () -> queryOf(view));
+      List<Output> visible = binding.inputs().visible(view, Output.of(view, query.columns()));
+      return new Bound(query.node(), namespace(name, alias, visible, List.of()));
+    }
+
     List<ColumnRef> columns = binding.ids().next(relation.types());
     List<Expr> primaryKey =
         relation instanceof Relation.Table table
             ? table.primaryKey().stream().<Expr>map(columns::get).toList()
             : List.of();
+    List<Output> visible = binding.inputs().visible(relation, Output.of(relation, columns));
     return new Bound(
-        new Node.Scan(relation.id(), columns),
-        namespace(name, alias, Output.of(relation, columns), primaryKey));
+        new Node.Scan(relation.id(), columns), namespace(name, alias, visible, primaryKey));
+  }
+
+  private BoundQuery queryOf(Relation.PlainView view) {
+    CreatePlainViewContext create =
+        (CreatePlainViewContext)
+            ScriptParser.parse(view.definition().sql()).getFirst().definition();
+    return queries.bind(create.query(), Scope.ROOT).materialized(binding);
   }
 
   private static Bound cross(Bound left, Bound right) {

@@ -1,16 +1,13 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.sql.bind.Binding;
-import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
-import io.tidemark.sql.bind.Output;
-import io.tidemark.sql.bind.Scope;
-import io.tidemark.sql.bind.query.QueryBinder;
 import io.tidemark.sql.grammar.SqlParser.AlterSourceContext;
+import io.tidemark.sql.grammar.SqlParser.CreateIndexContext;
+import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
 import io.tidemark.sql.grammar.SqlParser.CreateSourceContext;
 import io.tidemark.sql.grammar.SqlParser.CreateTableContext;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
@@ -18,19 +15,16 @@ import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.DropContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
 import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds CREATE, DROP and ALTER. Whether a name is free or exists is for a coordinator to say. */
 final class DefinitionBinder {
-  private static final RelationId UNASSIGNED = new RelationId(0);
+  static final RelationId UNASSIGNED = new RelationId(0);
 
   private DefinitionBinder() {}
 
@@ -44,9 +38,20 @@ final class DefinitionBinder {
         if (create.ifNotExists() != null && create.replace != null) {
           throw Errors.syntax("OR REPLACE and IF NOT EXISTS cannot be used together");
         }
-        yield new Statement.Create(
-            view(create, script, binding), create.ifNotExists() != null, create.replace != null);
+        Relation.Derived view = ViewBinder.bind(create, script, binding);
+        yield create.replace != null
+            ? Replacements.of(view, binding.catalog())
+            : new Statement.Create(view, create.ifNotExists() != null, false);
       }
+      case CreatePlainViewContext create -> {
+        Relation.Derived view = ViewBinder.bind(create, script, binding);
+        yield create.replace != null
+            ? Replacements.of(view, binding.catalog())
+            : new Statement.Create(view, false, false);
+      }
+      case CreateIndexContext create ->
+          new Statement.Create(
+              ViewBinder.bind(create, script, binding), create.ifNotExists() != null, false);
       case DropContext drop -> drop(drop);
       case AlterSourceContext alter ->
           new Statement.PauseSource(userName(alter.qualifiedName()), alter.pause != null);
@@ -79,39 +84,7 @@ final class DefinitionBinder {
         elements.notNull());
   }
 
-  private static Relation view(CreateViewContext create, String script, Binding binding) {
-    refuseOptions(create.withOptions(), "view");
-    String name = userName(create.qualifiedName());
-    BoundQuery bound =
-        new QueryBinder(binding).bind(create.query(), Scope.ROOT).settled(binding.typing());
-    List<String> columnNames = Names.of(create.nameList());
-    if (columnNames.size() > bound.outputs().size()) {
-      throw Errors.syntax("too many column names were specified");
-    }
-    List<Output> outputs = Output.renamed(bound.outputs(), columnNames, name);
-    Names.requireDistinct(outputs.stream().map(Output::name).toList());
-    Statement.Query query = StatementBinder.planned(new BoundQuery(bound.node(), outputs));
-    refuseUnboundedRankings(query.plan());
-    return new Relation.View(
-        UNASSIGNED,
-        name,
-        query.columns(),
-        ScriptParser.sourceOf(create.query(), script),
-        query.plan(),
-        Map.of(),
-        false);
-  }
-
-  /** One new row could renumber all others. */
-  private static void refuseUnboundedRankings(Rel plan) {
-    if (plan instanceof Rel.TopN top && top.emitsPlace() && top.limit() == Node.Rank.UNBOUNDED) {
-      throw SqlException.unsupported(
-          "a window function without a filter such as place <= 10, in a materialized view,");
-    }
-    plan.inputs().forEach(DefinitionBinder::refuseUnboundedRankings);
-  }
-
-  private static void refuseOptions(@Nullable WithOptionsContext with, String kind) {
+  static void refuseOptions(@Nullable WithOptionsContext with, String kind) {
     Set<String> names = Options.of(with).keySet();
     if (!names.isEmpty()) {
       throw SqlException.unsupported("the " + kind + " option " + String.join(", ", names));
@@ -123,6 +96,8 @@ final class DefinitionBinder {
         switch (drop.kind.getText()) {
           case "source" -> Statement.ObjectKind.SOURCE;
           case "table" -> Statement.ObjectKind.TABLE;
+          case "view" -> Statement.ObjectKind.VIEW;
+          case "index" -> Statement.ObjectKind.INDEX;
           default -> Statement.ObjectKind.MATERIALIZED_VIEW;
         };
     List<String> names =
@@ -131,7 +106,7 @@ final class DefinitionBinder {
   }
 
   /** Returns the name of a relation that users may define, which lies in the schema public. */
-  private static String userName(QualifiedNameContext written) {
+  static String userName(QualifiedNameContext written) {
     String name = Names.relation(written);
     if (name.startsWith("tidemark.") || name.startsWith("pg_catalog.")) {
       throw Errors.of(

@@ -9,7 +9,6 @@ import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.query.QueryBinder;
 import io.tidemark.sql.grammar.SqlParser.CopyContext;
-import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.grammar.SqlParser.SessionContext;
@@ -26,7 +25,7 @@ public final class StatementBinder {
   public static Statement bind(
       StatementContext statement, String script, Catalog catalog, Parameters parameters) {
     ParserRuleContext rule = statement.getChild(ParserRuleContext.class, 0);
-    Binding binding = new Binding(catalog, parameters, rule instanceof CreateViewContext);
+    Binding binding = new Binding(catalog, parameters, rule, null);
     return switch (rule) {
       case QueryContext query -> query(query, binding);
       case DefinitionContext definition -> DefinitionBinder.bind(definition, script, binding);

@@ -1,0 +1,17 @@
+package io.tidemark.plan;
+
+import io.tidemark.types.RelationId;
+import java.util.List;
+
+/**
+ * Relations that catch up with history out of sight, and are then published in one change of the
+ * catalog.
+ *
+ * @param replaces the published relations that go away in the same change
+ */
+public record Build(List<RelationId> adds, List<RelationId> replaces) {
+  /** Returns the relation that the statement named. */
+  public RelationId id() {
+    return adds.getFirst();
+  }
+}

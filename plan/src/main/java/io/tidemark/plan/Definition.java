@@ -1,0 +1,35 @@
+package io.tidemark.plan;
+
+import io.tidemark.types.Column;
+import io.tidemark.types.RelationId;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/**
+ * What it takes to bind a view or an index again.
+ *
+ * @param sql the CREATE statement as the user wrote it
+ * @param inputs the relations that it names
+ */
+public record Definition(String sql, List<Input> inputs) {
+  /**
+   * A relation that a definition names.
+   *
+   * @param columns those that it had when the definition was written. Later ones stay hidden from
+   *     it, so that they cannot change what {@code *} or a bare name means.
+   */
+  public record Input(RelationId relation, String name, List<Column> columns) {}
+
+  public Optional<Input> input(String name) {
+    return inputs.stream().filter(input -> input.name().equals(name)).findFirst();
+  }
+
+  Definition renumbered(UnaryOperator<RelationId> ids) {
+    return new Definition(
+        sql,
+        inputs.stream()
+            .map(input -> new Input(ids.apply(input.relation()), input.name(), input.columns()))
+            .toList());
+  }
+}

@@ -1,0 +1,85 @@
+package io.tidemark.plan;
+
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Walks whole plans. */
+public final class Rels {
+  private Rels() {}
+
+  /** Returns the relations that a plan scans. */
+  public static SortedSet<RelationId> scanned(Rel plan) {
+    SortedSet<RelationId> found = new TreeSet<>();
+    visit(
+        plan,
+        rel -> {
+          if (rel instanceof Rel.Scan scan) {
+            found.add(scan.relation());
+          }
+        });
+    return found;
+  }
+
+  /** Returns the expressions of all of a plan's operators. */
+  public static List<Expr> expressions(Rel plan) {
+    List<Expr> found = new ArrayList<>();
+    visit(plan, rel -> found.addAll(ownExpressions(rel)));
+    return found;
+  }
+
+  /** Returns the same plan over other relations with the same columns. */
+  public static Rel rescanned(Rel plan, UnaryOperator<RelationId> ids) {
+    List<Rel> inputs = plan.inputs().stream().map(input -> rescanned(input, ids)).toList();
+    return switch (plan) {
+      case Rel.Scan scan -> new Rel.Scan(ids.apply(scan.relation()), scan.types());
+      case Rel.Values values -> values;
+      case Rel.Filter filter -> new Rel.Filter(inputs.getFirst(), filter.condition());
+      case Rel.Project project -> new Rel.Project(inputs.getFirst(), project.expressions());
+      case Rel.Union _ -> new Rel.Union(inputs);
+      case Rel.Aggregate group -> new Rel.Aggregate(inputs.getFirst(), group.keys(), group.calls());
+      case Rel.Join join ->
+          new Rel.Join(
+              join.kind(),
+              inputs.getFirst(),
+              inputs.getLast(),
+              join.leftKeys(),
+              join.rightKeys(),
+              join.nullsMatch(),
+              join.condition());
+      case Rel.TopN top ->
+          new Rel.TopN(
+              inputs.getFirst(),
+              top.partition(),
+              top.order(),
+              top.ranking(),
+              top.offset(),
+              top.limit(),
+              top.emitsPlace());
+      case Rel.Sort sort ->
+          new Rel.Sort(inputs.getFirst(), sort.order(), sort.offset(), sort.limit());
+    };
+  }
+
+  private static void visit(Rel rel, Consumer<Rel> visitor) {
+    visitor.accept(rel);
+    rel.inputs().forEach(input -> visit(input, visitor));
+  }
+
+  private static List<Expr> ownExpressions(Rel rel) {
+    return switch (rel) {
+      case Rel.Values values -> values.rows().stream().flatMap(List::stream).toList();
+      case Rel.Filter filter -> List.of(filter.condition());
+      case Rel.Project project -> project.expressions();
+      case Rel.Join join -> Stream.ofNullable(join.condition()).toList();
+      case Rel.Sort sort ->
+          Stream.concat(Stream.ofNullable(sort.offset()), Stream.ofNullable(sort.limit())).toList();
+      case Rel.Scan _, Rel.Union _, Rel.Aggregate _, Rel.TopN _ -> List.of();
+    };
+  }
+}

@@ -1,0 +1,93 @@
+package io.tidemark.sql.bind;
+
+import io.tidemark.plan.Definition;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Rels;
+import io.tidemark.types.Column;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks the relations that a definition names, and shows a definition that is bound again the
+ * columns that it saw at first.
+ */
+public final class Inputs {
+  private final Map<RelationId, Definition.Input> named = new LinkedHashMap<>();
+
+  /** Columns that the definition once saw. A parameter stands for each, since views have none. */
+  private final List<String> lost = new ArrayList<>();
+
+  private @Nullable Definition earlier;
+  private int viewDepth;
+
+  Inputs(@Nullable Definition earlier) {
+    this.earlier = earlier;
+  }
+
+  /** Returns the columns of a relation that the text being bound sees, given all that it has. */
+  public List<Output> visible(Relation relation, List<Output> columns) {
+    List<Column> seen =
+        Optional.ofNullable(earlier)
+            .flatMap(definition -> definition.input(relation.name()))
+            .map(Definition.Input::columns)
+            .orElse(relation.columns());
+    if (viewDepth == 0) {
+      named.put(relation.id(), new Definition.Input(relation.id(), relation.name(), seen));
+    }
+    return seen.equals(relation.columns())
+        ? columns
+        : seen.stream()
+            .map(column ->
+                Namespace.find(columns, column.name()).orElseGet(() -> standIn(relation, column)))
+            .toList();
+  }
+
+  /** Binds the text of a plain view that the statement names. */
+  public <T> T inside(Relation.PlainView view, Supplier<T> binder) {
+    Definition outer = earlier;
+    earlier = view.definition();
+    viewDepth++;
+    T bound = binder.get();
+    viewDepth--;
+    earlier = outer;
+    return bound;
+  }
+
+  public Definition definition(String sql) {
+    return new Definition(sql, List.copyOf(named.values()));
+  }
+
+  /** Fails if the finished plan needs a column that its relation no longer has. */
+  public void refuseLostColumns(Rel plan) {
+    Rels.expressions(plan).forEach(this::refuseLostColumns);
+  }
+
+  private void refuseLostColumns(Expr expr) {
+    if (expr instanceof Expr.Parameter parameter) {
+      throw lost.isEmpty()
+          ? SqlException.unsupported("a parameter in a view")
+          : Errors.of(
+              SqlState.UNDEFINED_COLUMN, "column %s does not exist", lost.get(parameter.index()));
+    }
+    expr.children().forEach(this::refuseLostColumns);
+  }
+
+  private Output standIn(Relation relation, Column column) {
+    if (viewDepth > 0) {
+      // When the column went away, the plain view was found not to need it.
+      return new Output(column.name(), new Expr.Literal(null, column.type()));
+    }
+    lost.add(relation.name() + "." + column.name());
+    return new Output(column.name(), new Expr.Parameter(lost.size() - 1, column.type()));
+  }
+}

@@ -1,0 +1,91 @@
+package io.tidemark.sql.bind.statement;
+
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.BoundQuery;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.Scope;
+import io.tidemark.sql.bind.query.QueryBinder;
+import io.tidemark.sql.grammar.SqlParser.CreateIndexContext;
+import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
+import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
+import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
+import io.tidemark.sql.grammar.SqlParser.NameListContext;
+import io.tidemark.sql.grammar.SqlParser.QueryContext;
+import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.syntax.ScriptParser;
+import io.tidemark.types.SqlException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the statements that define a relation in terms of others. */
+final class ViewBinder {
+  private ViewBinder() {}
+
+  static Relation.Derived bind(DefinitionContext statement, String script, Binding binding) {
+    String sql = ScriptParser.sourceOf(statement, script);
+    return switch (statement) {
+      case CreateViewContext create -> materialized(create, sql, binding);
+      case CreatePlainViewContext create -> plain(create, sql, binding);
+      case CreateIndexContext create -> IndexBinder.bind(create, sql, binding);
+      default -> throw Errors.unknownRule(statement);
+    };
+  }
+
+  private static Relation.View materialized(CreateViewContext create, String sql, Binding binding) {
+    DefinitionBinder.refuseOptions(create.withOptions(), "view");
+    String name = DefinitionBinder.userName(create.qualifiedName());
+    Statement.Query query = query(name, create.nameList(), create.query(), binding);
+    refuseUnboundedRankings(query.plan());
+    return new Relation.View(
+        DefinitionBinder.UNASSIGNED,
+        name,
+        query.columns(),
+        binding.inputs().definition(sql),
+        query.plan(),
+        Map.of(),
+        List.of(),
+        false);
+  }
+
+  private static Relation.PlainView plain(
+      CreatePlainViewContext create, String sql, Binding binding) {
+    DefinitionBinder.refuseOptions(create.withOptions(), "view");
+    String name = DefinitionBinder.userName(create.qualifiedName());
+    Statement.Query query = query(name, create.nameList(), create.query(), binding);
+    return new Relation.PlainView(
+        DefinitionBinder.UNASSIGNED,
+        name,
+        query.columns(),
+        binding.inputs().definition(sql),
+        false);
+  }
+
+  private static Statement.Query query(
+      String view, @Nullable NameListContext names, QueryContext query, Binding binding) {
+    BoundQuery bound = new QueryBinder(binding).bind(query, Scope.ROOT).settled(binding.typing());
+    List<String> columnNames = Names.of(names);
+    if (columnNames.size() > bound.outputs().size()) {
+      throw Errors.syntax("too many column names were specified");
+    }
+    List<Output> outputs = Output.renamed(bound.outputs(), columnNames, view);
+    Names.requireDistinct(outputs.stream().map(Output::name).toList());
+    Statement.Query planned = StatementBinder.planned(new BoundQuery(bound.node(), outputs));
+    binding.inputs().refuseLostColumns(planned.plan());
+    return planned;
+  }
+
+  /** One new row could renumber all others. */
+  private static void refuseUnboundedRankings(Rel plan) {
+    if (plan instanceof Rel.TopN top && top.emitsPlace() && top.limit() == Node.Rank.UNBOUNDED) {
+      throw SqlException.unsupported(
+          "a window function without a filter such as place <= 10, in a materialized view,");
+    }
+    plan.inputs().forEach(ViewBinder::refuseUnboundedRankings);
+  }
+}
