@@ -108,6 +108,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--lost-coordinators",
+      converter = NameConverter.class,
       paramLabel = "NAME",
       split = ",",
       description =
