@@ -21,6 +21,12 @@ final class Balance {
   /** How much less busy the others must be for a move to pay. */
   private static final double MARGIN = 0.15;
 
+  /**
+   * Any backlog saturates some node, and relieving that one only saturates the next. So a node is
+   * relieved only if it keeps the others' load below this.
+   */
+  private static final double HELD_UP = 0.35;
+
   /** Below this load, even cold code keeps up. */
   private static final double IDLE = 0.25;
 
@@ -30,7 +36,7 @@ final class Balance {
   /** Relieved to below this weight, a node gives up copies too and not only their lead. */
   private static final int SHEDS_COPIES = 30;
 
-  private static final long RELIEVE_AFTER_NANOS = Duration.ofSeconds(4).toNanos();
+  private static final long RELIEVE_AFTER_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long WARM_AFTER_NANOS = Duration.ofSeconds(8).toNanos();
   private static final long RESTORE_AFTER_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -80,7 +86,7 @@ final class Balance {
                 generationNanos > RELIEVE_AFTER_NANOS
                     && weight(node) > LEAST_WEIGHT
                     && !standing(node).warming)
-            .filter(node -> busy(node) > Math.max(SATURATED, othersBusy(node) + MARGIN));
+            .filter(node -> busy(node) > SATURATED && othersBusy(node) < HELD_UP);
     busiest.ifPresent(node ->
         reweigh(placement, node, (int) (weight(node) * Math.min(0.6, othersBusy(node))), false));
     return busiest;
