@@ -4,6 +4,7 @@ import io.tidemark.bench.failover.FailoverCommand;
 import io.tidemark.bench.flink.FlinkCommand;
 import io.tidemark.bench.marrowgate.MarrowgateCommand;
 import io.tidemark.bench.nexmark.NexmarkCommand;
+import io.tidemark.bench.overload.OverloadCommand;
 import io.tidemark.bench.reading.SourcesCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -17,6 +18,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       MarrowgateCommand.class,
       FailoverCommand.class,
+      OverloadCommand.class,
       NexmarkCommand.class,
       FlinkCommand.class,
       SourcesCommand.class

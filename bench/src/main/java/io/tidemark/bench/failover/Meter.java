@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Sums up what clients saw, a second at a time. Safe from any thread. */
-final class Meter {
+public final class Meter {
   private static final int SQLSTATE_LENGTH = 5;
 
   private SortedMap<String, Long> failures = new TreeMap<>();
@@ -29,7 +29,7 @@ final class Meter {
   }
 
   /** Returns the worst since the last call. */
-  synchronized Second take(long nowMillis, Schedule schedule, List<Sighting> sightings) {
+  public synchronized Second take(long nowMillis, Schedule schedule, List<Sighting> sightings) {
     long stallMillis = 0;
     long lagMillis = 0;
     for (Sighting sighting : sightings.subList(sightingsRead, sightings.size())) {

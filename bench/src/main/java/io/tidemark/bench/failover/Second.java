@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
  * @param waitMillis the longest that a query took from being due to its answer
  * @param failures how many queries failed, by gateway and SQLSTATE
  */
-record Second(
+public record Second(
     long endMillis,
     long stallMillis,
     long lagMillis,
@@ -24,7 +24,7 @@ record Second(
   private static final long USUAL_STALL_MILLIS = 1000;
   private static final long USUAL_WAIT_MILLIS = 500;
 
-  boolean isStale() {
+  public boolean isStale() {
     return lagMillis > FRESH_MILLIS;
   }
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Writes a marketplace's events to empty Kafka topics as they fall due, each at the offset from
  * which it can be generated again.
  */
-public final class EventLoad implements AutoCloseable {
+public final class EventLoad implements EventSupply {
   private static final int EVENTS_PER_THREAD_SECOND = 500_000;
   private static final long PAUSE_NANOS = 2_000_000;
 
@@ -107,14 +107,14 @@ public final class EventLoad implements AutoCloseable {
     return load;
   }
 
-  /** Returns how long the oldest unwritten event has been due. Throws if writing has failed. */
+  @Override
   public long behindMillis() {
     throwIfFailed();
     long writtenMillis = writers.stream().mapToLong(w -> w.writtenMillis).min().orElseThrow();
     return Math.max(0, System.currentTimeMillis() - writtenMillis);
   }
 
-  /** Writes the events that are due by now, and returns that instant once Kafka has them all. */
+  @Override
   public long finish() throws InterruptedException {
     // A little ahead, so that no writer has passed the end before it learns of it.
     endMillis = System.currentTimeMillis() + MAX_STEP_MILLIS;

@@ -1,9 +1,17 @@
 package io.tidemark.bench.load;
 
+import io.tidemark.bench.wire.Gateway;
+import io.tidemark.connectors.marketplace.EventStream;
+import io.tidemark.connectors.marketplace.Marketplace;
+import io.tidemark.connectors.marketplace.Schedule;
 import io.tidemark.testkit.Commands;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,6 +30,35 @@ public final class Scripts {
   /** Returns the statements of a file in the checkout, with {@code :'brokers'} filled in. */
   public static List<String> of(String file, String brokers) {
     return statements(read(file).replace(":'brokers'", "'" + brokers + "'"));
+  }
+
+  /** Returns the sources with the built-in generator in Kafka's place. */
+  public static List<String> generatedSources(long seed, Marketplace marketplace) {
+    Schedule schedule = marketplace.schedule();
+    Marketplace.Population keys = marketplace.population();
+    String options =
+        "WITH (connector = 'marketplace', stream = $1, seed = '%d', start = '%d', rate = '%d', partitions = '%d', items = '%d', sellers = '%d', buyers = '%d')"
+            .formatted(
+                seed,
+                schedule.startMillis(),
+                schedule.rate(),
+                schedule.partitions(),
+                keys.items(),
+                keys.sellers(),
+                keys.buyers());
+    return sources("").stream()
+        .map(sql -> sql.replaceFirst("WITH .*topic = ('\\w+').*", options))
+        .toList();
+  }
+
+  /** Pauses or resumes all of the main job's sources. */
+  public static void alterSources(Gateway gateway, String action) throws SQLException {
+    try (Connection connection = gateway.connect(Duration.ofMinutes(1));
+        Statement statement = connection.createStatement()) {
+      for (EventStream stream : EventStream.values()) {
+        statement.execute("ALTER SOURCE " + stream.sqlName() + " " + action);
+      }
+    }
   }
 
   public static List<String> views() {

@@ -57,6 +57,11 @@ final class LoadOptions {
       description = "Items and buyers; sellers are a fortieth of them. Default: 20000000.")
   int keys = Marketplace.Population.FULL.items();
 
+  @Option(
+      names = "--generator",
+      description = "Takes the events from the built-in generator instead of Kafka.")
+  boolean generator;
+
   long queriesPerSecond() {
     return queries != null ? queries : rate / EVENTS_PER_QUERY;
   }

@@ -33,6 +33,8 @@ public final class MainJob {
                 where.engineCores)
             .allMatch(value -> value >= 0),
         "no count or duration may be negative");
+    require(!load.generator || load.backlog == 0, "--backlog needs Kafka");
+    where.needsKafka = !load.generator;
     try (Testbed testbed = new Testbed(where)) {
       System.out.printf("Seed %d; logs in %s%n", load.seed, testbed.dir());
       testbed.start();
@@ -51,6 +53,36 @@ public final class MainJob {
   /** Returns the seconds that follow the warm-up. */
   public int seconds() {
     return load.seconds;
+  }
+
+  /** Lengthens the run if it is shorter. */
+  public void lastAtLeast(int seconds) {
+    load.seconds = Math.max(load.seconds, seconds);
+  }
+
+  /** Has Kafka keep events for this much longer. */
+  public void retainLonger(int seconds) {
+    load.retentionSeconds += seconds;
+  }
+
+  public void useGenerator() {
+    load.generator = true;
+  }
+
+  public boolean usesGenerator() {
+    return load.generator;
+  }
+
+  public long rate() {
+    return load.rate;
+  }
+
+  public int warmupSeconds() {
+    return load.warmupSeconds;
+  }
+
+  public int shards() {
+    return where.shards;
   }
 
   /** Refuses the command line unless the condition holds. */

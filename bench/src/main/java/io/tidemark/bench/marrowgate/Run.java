@@ -4,6 +4,8 @@ import io.tidemark.bench.check.Checker;
 import io.tidemark.bench.check.HeldEpoch;
 import io.tidemark.bench.check.Verdict;
 import io.tidemark.bench.load.EventLoad;
+import io.tidemark.bench.load.EventSupply;
+import io.tidemark.bench.load.GeneratedEvents;
 import io.tidemark.bench.load.QueryLoad;
 import io.tidemark.bench.load.QueryResults;
 import io.tidemark.bench.load.Scripts;
@@ -47,16 +49,19 @@ final class Run {
 
   Outcome call() throws SQLException, InterruptedException, ExecutionException {
     Duration backlogAge = Duration.ofMillis(Math.ceilDiv(options.backlog * 1000, options.rate));
-    EventLoad.createTopics(
-        testbed.brokers(), PARTITIONS, backlogAge.plusSeconds(options.retentionSeconds));
-    execute(Scripts.sources(testbed.brokers()));
-    if (options.backlog == 0) {
-      execute(Scripts.views());
+    if (!options.generator) {
+      EventLoad.createTopics(
+          testbed.brokers(), PARTITIONS, backlogAge.plusSeconds(options.retentionSeconds));
+      execute(Scripts.sources(testbed.brokers()));
+      if (options.backlog == 0) {
+        execute(Scripts.views());
+      }
     }
     long startMillis = System.currentTimeMillis() - backlogAge.toMillis();
     Schedule schedule = new Schedule(startMillis, options.rate, PARTITIONS);
-    Marketplace marketplace = new Marketplace(options.seed, schedule, options.population());
-    try (EventLoad events = EventLoad.start(marketplace, testbed.brokers());
+    Marketplace marketplace =
+        scenario.shape(new Marketplace(options.seed, schedule, options.population()));
+    try (EventSupply events = startEvents(marketplace);
         EpochWatcher watcher = new EpochWatcher(gateways, PARTITIONS)) {
       if (options.backlog > 0) {
         createViewsOverBacklog(schedule, events, watcher);
@@ -69,7 +74,16 @@ final class Run {
     }
   }
 
-  private void createViewsOverBacklog(Schedule schedule, EventLoad events, EpochWatcher watcher)
+  private EventSupply startEvents(Marketplace marketplace) throws SQLException {
+    if (!options.generator) {
+      return EventLoad.start(marketplace, testbed.brokers());
+    }
+    execute(Scripts.generatedSources(options.seed, marketplace));
+    execute(Scripts.views());
+    return new GeneratedEvents(gateways.getFirst(), marketplace.schedule());
+  }
+
+  private void createViewsOverBacklog(Schedule schedule, EventSupply events, EpochWatcher watcher)
       throws SQLException, InterruptedException {
     while (events.behindMillis() > CAUGHT_UP_MILLIS) {
       Thread.sleep(CAUGHT_UP_MILLIS);
@@ -84,13 +98,14 @@ final class Run {
     }
   }
 
-  private Outcome measure(Marketplace marketplace, EventLoad events, EpochWatcher watcher)
+  private Outcome measure(Marketplace marketplace, EventSupply events, EpochWatcher watcher)
       throws SQLException, InterruptedException {
     Schedule schedule = marketplace.schedule();
     Auditor auditor = new Auditor(gateways.reversed());
     QueryResults results;
     List<Tick> ticks;
     long endMillis;
+    Scenario.Told told;
     try (auditor;
         QueryLoad queries =
             new QueryLoad(
@@ -101,10 +116,13 @@ final class Run {
                 options.seed,
                 scenario::queryEnded)) {
       results = queries.results();
+      scenario.loadStarts(
+          new Scenario.Job(marketplace, gateways, options.queriesPerSecond(), options.connections));
       queries.start(Duration.ofSeconds(options.warmupSeconds), Duration.ofSeconds(options.seconds));
       ticks = tickAway(schedule, events, watcher, results);
       endMillis = events.finish();
       queries.finish();
+      told = scenario.loadEnded();
     }
     boolean drained = watcher.awaitIncluding(Offsets.dueBy(schedule, endMillis), STANDSTILL);
     hold();
@@ -112,7 +130,12 @@ final class Run {
     System.out.println("Checking all tables at " + held.size() + " epochs");
     List<Sighting> sightings = watcher.sightings();
     Verdict verdict =
-        Checker.check(marketplace, sightings, results.samples(), auditor.audits(), held);
+        Checker.check(
+            marketplace,
+            sightings,
+            Stream.concat(results.samples().stream(), told.answers().stream()).toList(),
+            Stream.concat(auditor.audits().stream(), told.audits().stream()).toList(),
+            held);
     watcher.violations().forEach(verdict::addWrong);
     List<String> failures =
         Stream.concat(auditor.failures().stream(), watcher.failures().stream()).toList();
@@ -122,7 +145,7 @@ final class Run {
 
   /** Waits through the warm-up and the measured time, and returns the ticks of the latter. */
   private List<Tick> tickAway(
-      Schedule schedule, EventLoad events, EpochWatcher watcher, QueryResults results)
+      Schedule schedule, EventSupply events, EpochWatcher watcher, QueryResults results)
       throws SQLException, InterruptedException {
     List<Tick> ticks = new ArrayList<>();
     long startMillis = System.currentTimeMillis();

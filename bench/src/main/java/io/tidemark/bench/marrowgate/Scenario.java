@@ -1,7 +1,10 @@
 package io.tidemark.bench.marrowgate;
 
+import io.tidemark.bench.load.Answer;
+import io.tidemark.bench.watch.Auditor;
 import io.tidemark.bench.watch.Sighting;
 import io.tidemark.bench.wire.Gateway;
+import io.tidemark.connectors.marketplace.Marketplace;
 import io.tidemark.connectors.marketplace.Schedule;
 import io.tidemark.testkit.LocalCluster;
 import java.util.List;
@@ -12,6 +15,13 @@ public interface Scenario {
   /** Nothing but the job. */
   Scenario CALM = new Scenario() {};
 
+  /** The job that is running. */
+  record Job(
+      Marketplace marketplace, List<Gateway> gateways, long queriesPerSecond, int connections) {}
+
+  /** Answers that the job checks along with its own. */
+  record Told(List<Answer> answers, List<Auditor.Audit> audits) {}
+
   /** Returns whether the run goes on when a node's process ends. */
   default boolean expectsFaults() {
     return false;
@@ -19,6 +29,19 @@ public interface Scenario {
 
   /** Is called only if the job started the cluster itself. */
   default void clusterStarted(LocalCluster cluster) {}
+
+  /** Returns the marketplace whose events the job is to use. */
+  default Marketplace shape(Marketplace usual) {
+    return usual;
+  }
+
+  /** Is called before the first query. */
+  default void loadStarts(Job job) {}
+
+  /** Is called after the last second, and returns what the scenario itself was told. */
+  default Told loadEnded() {
+    return new Told(List.of(), List.of());
+  }
 
   /** Is called from several threads. The latency counts from when the query was due. */
   default void queryEnded(Gateway gateway, long latencyNanos, @Nullable String error) {}

@@ -50,7 +50,7 @@ public final class Testbed implements AutoCloseable {
         options.basePort > 0
             ? options.basePort
             : FreePorts.range(PORTS_PER_PROCESS * (options.nodes + 1));
-    if (options.brokers == null) {
+    if (options.brokers == null && options.needsKafka) {
       int kafkaPort = port + PORTS_PER_PROCESS * options.nodes + 1;
       Map<String, String> settings =
           Map.of(

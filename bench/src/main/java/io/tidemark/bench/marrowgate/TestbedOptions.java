@@ -63,4 +63,6 @@ public final class TestbedOptions {
       split = ",",
       description = "With --gateways: the node processes whose CPU and memory to report.")
   List<Long> pids = new ArrayList<>();
+
+  boolean needsKafka = true;
 }

@@ -20,6 +20,9 @@ public final class Marketplace {
     public static final int MAX_KEYS = 1_000_000_000;
   }
 
+  private final long seed;
+  private final long crazeMillis;
+  private final int[] crazeItems;
   private final Schedule schedule;
   private final Population population;
   private final long eventSalt;
@@ -30,6 +33,14 @@ public final class Marketplace {
   private final SkewedIds buyers;
 
   public Marketplace(long seed, Schedule schedule, Population population) {
+    this(seed, schedule, population, Long.MAX_VALUE, new int[0]);
+  }
+
+  private Marketplace(
+      long seed, Schedule schedule, Population population, long crazeMillis, int[] crazeItems) {
+    this.seed = seed;
+    this.crazeMillis = crazeMillis;
+    this.crazeItems = crazeItems;
     this.schedule = schedule;
     this.population = population;
     eventSalt = mix(seed, 1);
@@ -38,6 +49,11 @@ public final class Marketplace {
     saleSalt = mix(seed, 4);
     items = new SkewedIds(population.items(), 0.99, itemSalt);
     buyers = new SkewedIds(population.buyers(), 0.6, buyerSalt);
+  }
+
+  /** Returns a marketplace in which these items get half of all events from an instant on. */
+  public Marketplace withCraze(long fromMillis, int[] hotItems) {
+    return new Marketplace(seed, schedule, population, fromMillis, hotItems.clone());
   }
 
   public Schedule schedule() {
@@ -59,7 +75,7 @@ public final class Marketplace {
     switch (stream) {
       case ORDERS -> order(key, sequence, dueMillis, event);
       case CARTS -> cart(key, dueMillis, event);
-      case STOCK_MOVES -> stockMove(key, event);
+      case STOCK_MOVES -> stockMove(key, dueMillis, event);
     }
   }
 
@@ -70,7 +86,7 @@ public final class Marketplace {
     if (inMinute >= SALE_START_MILLIS && inMinute < SALE_END_MILLIS && low(mix(bits, 1), 5) == 0) {
       return 1 + low(mix(saleSalt, elapsed / MINUTE_MILLIS), population.items());
     }
-    return items.draw(bits);
+    return item(bits, millis);
   }
 
   /** Turns 64 random bits into a buyer, as orders and carts choose one. */
@@ -80,6 +96,13 @@ public final class Marketplace {
 
   public int sellerOf(int item) {
     return 1 + low(mix(itemSalt, item), population.sellers());
+  }
+
+  private int item(long bits, long millis) {
+    if (millis >= crazeMillis && low(mix(bits, 2), 2) == 0) {
+      return crazeItems[high(mix(bits, 2), crazeItems.length)];
+    }
+    return items.draw(bits);
   }
 
   private int priceCentsOf(int item) {
@@ -114,8 +137,8 @@ public final class Marketplace {
     event.set(Field.QUANTITY, 1 + high(details, 3));
   }
 
-  private void stockMove(long key, Event event) {
-    int item = items.draw(mix(key, 2));
+  private void stockMove(long key, long dueMillis, Event event) {
+    int item = item(mix(key, 2), dueMillis);
     long details = mix(key, 4);
     boolean writtenOff = low(details, 100) < 5;
     event.set(Field.ITEM_ID, item);

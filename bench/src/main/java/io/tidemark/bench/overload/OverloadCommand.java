@@ -1,0 +1,189 @@
+package io.tidemark.bench.overload;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.bench.marrowgate.MainJob;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The command line of the overload scenarios, and what each is made of. */
+@Command(
+    name = "overload",
+    description =
+        "Runs the main job under one kind of overload, checks its answers, judges its targets and plots it.",
+    footer = {
+      "The trouble starts 10 s after the warm-up. --seconds is raised to what the scenario needs.",
+      "With --gateways, killing and slowing nodes is left to you.",
+      "Exits with 1 if an answer was wrong or the run could not be completed, and with 3 if a target was missed."
+    },
+    sortOptions = false)
+public final class OverloadCommand implements Callable<Integer> {
+  private static final int CALM_SECONDS = 10;
+  private static final int AFTERMATH_SECONDS = 60;
+  private static final int FLOOD_SECONDS = 300;
+  private static final int MANY_KEYS = 50_000;
+  private static final int TARGET_MISSED = 3;
+  private static final long REGULAR_COMMIT_MILLIS = 1000;
+  private static final long TROUBLED_COMMIT_MILLIS = 5000;
+
+  @Parameters(
+      paramLabel = "SCENARIO",
+      description = "replay, hot-key, hot-shard, slow-node, spike, all-at-once, flood or pins.")
+  private String name = "";
+
+  @Option(names = "--plot", paramLabel = "FILE", description = "Default: SCENARIO.svg.")
+  private @Nullable Path plot;
+
+  @Option(
+      names = "--replay",
+      paramLabel = "EVENTS",
+      description = "replay: the backlog. Default: 200000000.")
+  private long backlog = 200_000_000;
+
+  @Option(
+      names = "--slow-disk",
+      paramLabel = "COMMAND",
+      description =
+          "all-at-once: a shell command that slows the disk of process $NODE_PID until it gets SIGTERM. Default: no disk is slow.")
+  private @Nullable String slowDisk;
+
+  @Option(
+      names = "--best",
+      paramLabel = "RATE",
+      description = "flood: the best rate that the cluster sustains. Default: half of --rate.")
+  private @Nullable Long best;
+
+  @Option(
+      names = "--hold",
+      paramLabel = "SECONDS",
+      description = "pins: how long each is held. Default: 660.")
+  private int holdSeconds = 660;
+
+  @Mixin private MainJob job = new MainJob();
+
+  /** Judges a run whose troubles began at an instant. */
+  private interface Judge {
+    List<Target> judge(Timeline timeline, long startMillis);
+  }
+
+  private record Script(long seconds, Judge judge, List<Trouble> troubles) {}
+
+  @Override
+  public Integer call() throws Exception {
+    job.require(
+        job.rate() > 0 && backlog > 0 && holdSeconds > 0,
+        "--rate, --replay and --hold must be positive");
+    Path file = plot == null ? Path.of(name + ".svg") : plot;
+    job.require(
+        Files.isWritable(requireNonNull(file.toAbsolutePath().getParent())),
+        "cannot write " + file);
+    Script script = script();
+    job.lastAtLeast(Math.toIntExact(CALM_SECONDS + script.seconds));
+    Monitor monitor =
+        new Monitor(script.troubles, Duration.ofSeconds(job.warmupSeconds() + CALM_SECONDS));
+    boolean right = job.run(monitor) && monitor.failures().isEmpty();
+    Timeline timeline = monitor.timeline();
+    Files.writeString(
+        file,
+        Plot.of(
+            name + " at " + job.rate() + " events a second", timeline, monitor.troubleMillis()));
+    List<Target> targets = new ArrayList<>(script.judge.judge(timeline, monitor.troubleMillis()));
+    targets.addAll(monitor.judgeNodes());
+    System.out.printf("%nTargets of %s, which is plotted in %s%n", name, file);
+    targets.forEach(target -> System.out.println(target.line()));
+    monitor.failures().forEach(failure -> System.out.println("FAILED  " + failure));
+    if (!right) {
+      return 1;
+    }
+    return targets.stream().allMatch(Target::met) ? 0 : TARGET_MISSED;
+  }
+
+  private Script script() {
+    Script script =
+        switch (name) {
+          case "replay" -> replay();
+          case "hot-key" -> lasting(hotItems(1));
+          case "hot-shard" -> lasting(hotItems(MANY_KEYS));
+          case "slow-node" -> lasting(Slowdown.QUARTER_SPEED);
+          case "spike" -> spike();
+          case "all-at-once" -> allAtOnce();
+          case "flood" -> flood();
+          case "pins" -> pins();
+          default -> null;
+        };
+    job.require(script != null, "there is no scenario " + name);
+    return requireNonNull(script);
+  }
+
+  private Trouble hotItems(int count) {
+    job.require(!job.usesGenerator(), "hot items need Kafka");
+    return new HotItems(count, job.shards());
+  }
+
+  private Script replay() {
+    int pauseSeconds = Math.toIntExact(Math.ceilDiv(backlog, job.rate()));
+    job.retainLonger(pauseSeconds);
+    Replay replay = new Replay(Duration.ofSeconds(pauseSeconds));
+    return new Script(
+        pauseSeconds + backlog / Replay.TARGET_EVENTS_PER_SECOND + AFTERMATH_SECONDS,
+        (timeline, _) -> replay.judge(timeline, job.rate()),
+        List.of(replay));
+  }
+
+  private static Script lasting(Trouble trouble) {
+    return new Script(
+        AFTERMATH_SECONDS + 30,
+        (timeline, start) -> List.of(timeline.isFreshAgain(start)),
+        List.of(trouble));
+  }
+
+  private static Script spike() {
+    Spike spike = new Spike();
+    return new Script(
+        Spike.LENGTH.toSeconds() + AFTERMATH_SECONDS,
+        (timeline, start) -> spike.judge(timeline.between(start, start + Spike.LENGTH.toMillis())),
+        List.of(spike));
+  }
+
+  private Script allAtOnce() {
+    List<Trouble> troubles = new ArrayList<>(List.of(new Spike(), hotItems(MANY_KEYS)));
+    if (slowDisk != null) {
+      troubles.add(new Slowdown(slowDisk));
+    }
+    return new Script(
+        Spike.LENGTH.toSeconds() + AFTERMATH_SECONDS,
+        (timeline, start) ->
+            List.of(
+                timeline.after(start).commitsEvery(TROUBLED_COMMIT_MILLIS),
+                timeline.isFreshAgain(start + Spike.LENGTH.toMillis())),
+        troubles);
+  }
+
+  private Script flood() {
+    job.useGenerator();
+    long least = (best == null ? job.rate() / 2 : best) * 9 / 10;
+    return new Script(
+        FLOOD_SECONDS,
+        (timeline, start) ->
+            List.of(
+                Target.atLeast(
+                    "throughput", timeline.after(start).eventsPerSecond(), least, "events/s"),
+                timeline.after(start).commitsEvery(REGULAR_COMMIT_MILLIS)),
+        List.of());
+  }
+
+  private Script pins() {
+    Pins pins = new Pins(Duration.ofSeconds(holdSeconds));
+    return new Script(
+        pins.length().toSeconds(), (timeline, _) -> pins.judge(timeline), List.of(pins));
+  }
+}

@@ -1,0 +1,27 @@
+package io.tidemark.bench.overload;
+
+import io.tidemark.bench.failover.Second;
+import io.tidemark.bench.watch.StorageWatcher;
+import org.HdrHistogram.Histogram;
+
+/**
+ * One second of a run.
+ *
+ * @param events how many the tables hold at its end
+ * @param answered the latencies of the queries that were answered, in microseconds
+ * @param refused how many queries got 53000
+ * @param failed how many got any other error
+ * @param memoryBytes resident in the largest node, or in the largest store if the nodes are remote
+ */
+record Point(
+    Second worst,
+    long events,
+    Histogram answered,
+    long refused,
+    long failed,
+    long memoryBytes,
+    StorageWatcher.Stored stored) {
+  long millis() {
+    return worst.endMillis();
+  }
+}

@@ -1,0 +1,89 @@
+package io.tidemark.bench.overload;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.bench.load.QueryLoad;
+import io.tidemark.bench.marrowgate.Scenario;
+import io.tidemark.bench.watch.Auditor;
+import io.tidemark.bench.wire.Gateway;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Ten times the queries for a minute, from as many connections again, with twenty full scans. */
+final class Spike implements Trouble {
+  static final Duration LENGTH = Duration.ofMinutes(1);
+
+  private static final int FACTOR = 10;
+  private static final int SCANS = 20;
+  private static final Duration BETWEEN_SCANS = Duration.ofSeconds(1);
+  private static final Duration SCAN_PATIENCE = Duration.ofMinutes(5);
+  private static final long P99_MILLIS = 50;
+
+  private final Queue<Auditor.Audit> audits = new ConcurrentLinkedQueue<>();
+  private final Queue<String> scanFailures = new ConcurrentLinkedQueue<>();
+  private @Nullable QueryLoad load;
+  private long normalRate;
+
+  @Override
+  public void prepare(Stage stage) {
+    Scenario.Job job = stage.job();
+    normalRate = job.queriesPerSecond();
+    load =
+        new QueryLoad(
+            job.marketplace(),
+            job.gateways(),
+            (FACTOR - 1) * normalRate,
+            job.connections(),
+            job.marketplace().schedule().startMillis(),
+            stage.queries());
+  }
+
+  @Override
+  public void inflict(Stage stage) throws InterruptedException {
+    List<Gateway> gateways = stage.job().gateways();
+    try (QueryLoad queries = requireNonNull(load)) {
+      queries.start(Duration.ZERO, LENGTH);
+      for (int i = 0; i < SCANS; i++) {
+        Gateway gateway = gateways.get(i % gateways.size());
+        Thread.ofPlatform().daemon().start(() -> scan(gateway));
+        Thread.sleep(BETWEEN_SCANS);
+      }
+      Thread.sleep(LENGTH.minus(BETWEEN_SCANS.multipliedBy(SCANS)));
+      queries.finish();
+    }
+  }
+
+  @Override
+  public Scenario.Told told() {
+    return new Scenario.Told(requireNonNull(load).results().samples(), List.copyOf(audits));
+  }
+
+  List<Target> judge(Timeline during) {
+    long slowestScan = audits.stream().mapToLong(audit -> audit.took().toSeconds()).max().orElse(0);
+    long refusedScans = scanFailures.stream().filter(Monitor::isRefusal).count();
+    return List.of(
+        during.staysFresh(),
+        Target.atMost("p99 of answered queries", during.answeredP99Millis(), P99_MILLIS, "ms"),
+        Target.atLeast(
+            "answered", during.mean(p -> p.answered().getTotalCount()), normalRate, "a second"),
+        Target.atMost("errors other than 53000", during.mean(Point::failed), 0, "a second"),
+        new Target(
+            "scans are answered or refused",
+            audits.size() + refusedScans == SCANS,
+            "%d answered, the slowest in %d s; failures: %s"
+                .formatted(audits.size(), slowestScan, scanFailures)));
+  }
+
+  private void scan(Gateway gateway) {
+    try (Connection connection = gateway.connect(SCAN_PATIENCE)) {
+      audits.add(Auditor.audit(connection));
+    } catch (SQLException e) {
+      scanFailures.add(String.valueOf(e.getSQLState()));
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package io.tidemark.bench.overload;
+
+import io.tidemark.bench.load.QueryLoad;
+import io.tidemark.bench.marrowgate.Scenario;
+import io.tidemark.testkit.LocalCluster;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+
+/**
+ * What a trouble acts on.
+ *
+ * @param cluster empty if the run did not start it
+ * @param queries hears of the trouble's own queries
+ * @param timeline gives the seconds so far
+ */
+record Stage(
+    Scenario.Job job,
+    Optional<LocalCluster> cluster,
+    QueryLoad.Listener queries,
+    Supplier<Timeline> timeline) {
+  private static final Duration AWAY = Duration.ofSeconds(10);
+
+  static void announce(String what) {
+    System.out.println(Instant.now() + "  " + what);
+  }
+
+  static void sleepUntil(long millis) throws InterruptedException {
+    long remaining = millis - System.currentTimeMillis();
+    if (remaining > 0) {
+      Thread.sleep(remaining);
+    }
+  }
+
+  /** Returns the process that faults are done to: the last, as the first serves the checks. */
+  OptionalLong victim() {
+    return cluster.map(local -> local.members().getLast().pid()).orElse(OptionalLong.empty());
+  }
+
+  /** Kills a node and starts it again a little later, or asks the operator to. */
+  void killAndRestart() throws InterruptedException {
+    announce(cluster.isPresent() ? "Killing the last node" : "Kill a worker now");
+    if (cluster.isPresent()) {
+      cluster.get().kill(cluster.get().members().size() - 1);
+      Thread.sleep(AWAY);
+      cluster.get().restart();
+    }
+  }
+}
