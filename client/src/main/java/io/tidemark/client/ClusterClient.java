@@ -176,15 +176,18 @@ public final class ClusterClient implements Cluster {
           new SqlException(
               SqlState.INSUFFICIENT_RESOURCES, "too many writes are waiting; try again later"));
     } else {
+      // Otherwise this would run on the caller's thread whenever the confirmation is first.
       var _ =
           confirmed()
-              .whenComplete((_, failure) -> {
-                if (failure == null) {
-                  writes.submit(id -> sendWrite(id, request), OUTCOME_UNKNOWN, result);
-                } else {
-                  result.completeExceptionally(failure);
-                }
-              });
+              .whenCompleteAsync(
+                  (_, failure) -> {
+                    if (failure == null) {
+                      writes.submit(id -> sendWrite(id, request), OUTCOME_UNKNOWN, result);
+                    } else {
+                      result.completeExceptionally(failure);
+                    }
+                  },
+                  loop);
     }
     return result.whenComplete((_, _) -> writeBytesInFlight.addAndGet(-request.length));
   }
