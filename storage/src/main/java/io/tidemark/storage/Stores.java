@@ -1,6 +1,7 @@
 package io.tidemark.storage;
 
 import io.tidemark.runtime.Platform;
+import io.tidemark.storage.node.Limits;
 import io.tidemark.storage.node.NodeStore;
 
 /** Opens stores. */
@@ -10,11 +11,10 @@ public final class Stores {
   /**
    * Loads the copies in the node's folder {@code shards}, and returns when they are readable.
    *
-   * @param memoryBudgetBytes sizes the log that is allowed before compaction. All rows are held in
-   *     memory, and a store that outgrows its budget logs a warning.
+   * @param memoryBudgetBytes rows beyond it are evicted, and read from disk when they are needed
    * @throws StorageFailure if the disk cannot be read or written
    */
   public static Store open(Platform platform, long memoryBudgetBytes) {
-    return NodeStore.open(platform, memoryBudgetBytes);
+    return NodeStore.open(platform, Limits.of(memoryBudgetBytes));
   }
 }

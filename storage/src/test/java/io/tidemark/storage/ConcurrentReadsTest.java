@@ -3,6 +3,8 @@ package io.tidemark.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.runtime.system.SystemPlatform;
+import io.tidemark.storage.node.Limits;
+import io.tidemark.storage.node.NodeStore;
 import io.tidemark.types.Stamp;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,8 +17,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real threads and files: readers and exports run against writes, rollbacks and compaction. */
 class ConcurrentReadsTest {
@@ -30,12 +33,15 @@ class ConcurrentReadsTest {
   private volatile List<Committed> retained = List.of(new Committed(Stamp.ORIGIN, new Model()));
   private volatile boolean done;
 
-  @Test
-  void readersSeeTheirEpochOrAreToldThatItIsGone(@TempDir Path folder) throws Exception {
+  @ParameterizedTest(name = "{0} bytes of memory")
+  @ValueSource(longs = {1 << 30, 1 << 19, 1 << 16})
+  void readersSeeTheirEpochOrAreToldThatItIsGone(long memoryBytes, @TempDir Path folder)
+      throws Exception {
+    Limits limits = new Limits(memoryBytes, 16 << 10, 0);
     try (SystemPlatform here = TestNode.realPlatform(folder, "here");
         SystemPlatform there = TestNode.realPlatform(folder, "there");
-        Store store = Stores.open(here, 1 << 20);
-        Store spare = Stores.open(there, 1 << 20);
+        Store store = NodeStore.open(here, limits);
+        Store spare = NodeStore.open(there, limits);
         ExecutorService threads = Executors.newCachedThreadPool()) {
       Shard shard = store.create(0);
       List<Future<?>> readers =

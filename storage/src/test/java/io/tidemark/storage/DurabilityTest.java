@@ -107,7 +107,7 @@ class DurabilityTest extends StoreStory {
     commit();
     Disk folder = node.machine.platform().disk().folder("shards");
     ByteBuffer manifest =
-        ByteBuffer.allocate(10).order(ByteOrder.LITTLE_ENDIAN).put(8, new byte[] {'M', 2});
+        ByteBuffer.allocate(10).order(ByteOrder.LITTLE_ENDIAN).put(8, new byte[] {'M', 3});
     CRC32C checksum = new CRC32C();
     checksum.update(manifest.array(), 8, 2);
     try (Disk.File file = folder.create("manifest")) {
@@ -115,9 +115,9 @@ class DurabilityTest extends StoreStory {
     }
     List<String> before = folder.list();
 
-    assertThatThrownBy(() -> Stores.open(node.machine.platform(), BUDGET_BYTES))
+    assertThatThrownBy(() -> Stores.open(node.machine.platform(), ROOMY.memoryBytes()))
         .isInstanceOf(StorageFailure.class)
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 3");
     assertThat(folder.list()).isEqualTo(before);
   }
 }

@@ -35,6 +35,13 @@ final class Model {
     return copy;
   }
 
+  long liveBytes() {
+    return tables.values().stream()
+        .flatMap(rows -> rows.entrySet().stream())
+        .mapToLong(row -> row.getKey().length + row.getValue().length)
+        .sum();
+  }
+
   /** Makes the same random changes here and in the writer. */
   void change(ShardWriter writer, RandomGenerator random, int keyCount) {
     TableId table = TABLES.get(random.nextInt(TABLES.size()));
@@ -52,6 +59,9 @@ final class Model {
         rows.put(key, nextValue(rows.get(key), random));
         values.add(rows.get(key));
       }
+    }
+    if (keys.size % 2 == 0) {
+      writer.get(table, keys, new BytesVector());
     }
     writer.put(table, keys, values);
   }

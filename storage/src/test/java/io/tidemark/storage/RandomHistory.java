@@ -3,6 +3,7 @@ package io.tidemark.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.Simulation;
+import io.tidemark.storage.node.Limits;
 import io.tidemark.types.Stamp;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,13 +37,16 @@ final class RandomHistory {
   private long committed;
   private long floor;
 
-  RandomHistory(long seed) {
+  /** With tight budgets, nodes keep anything from none to all of their rows in memory. */
+  RandomHistory(long seed, boolean isTight) {
     simulation = new Simulation(seed);
     random = simulation.random();
     keyCount = random.nextInt(4) == 0 ? 900 : 10 + random.nextInt(100);
     models.put(Stamp.ORIGIN, Stream.generate(Model::new).limit(SHARDS).toList());
     for (String name : List.of("a", "b", "c")) {
-      TestNode node = new TestNode(simulation, name, 1L << (16 + random.nextInt(9)));
+      long logBytes = 1L << (10 + random.nextInt(9));
+      Limits limits = new Limits(isTight ? 1L << (12 + random.nextInt(8)) : 1 << 30, logBytes, 0);
+      TestNode node = new TestNode(simulation, name, limits);
       IntStream.range(0, SHARDS).forEach(node.store::create);
       node.sync();
       nodes.add(node);
@@ -70,6 +74,7 @@ final class RandomHistory {
         readmit(any(nodes));
       } else {
         check(any(nodes));
+        inService.forEach(this::checkLiveBytes);
       }
     }
     nodes.forEach(this::readmit);
@@ -207,6 +212,13 @@ final class RandomHistory {
         }
       }
     }
+  }
+
+  private void checkLiveBytes(TestNode node) {
+    long expected = headModels().stream().mapToLong(Model::liveBytes).sum();
+    assertThat(node.store.usage().liveBytes())
+        .as("live bytes on %s", node.machine)
+        .isEqualTo(expected);
   }
 
   private TestNode any(List<TestNode> candidates) {

@@ -12,6 +12,12 @@ class RandomHistoryTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void everyReadableEpochEqualsTheModel(long seed) {
-    new RandomHistory(seed).run(300);
+    new RandomHistory(seed, false).run(300);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void andSoItDoesWhenRowsAreEvicted(long seed) {
+    new RandomHistory(seed, true).run(300);
   }
 }

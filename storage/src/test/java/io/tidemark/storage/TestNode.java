@@ -3,6 +3,8 @@ package io.tidemark.storage;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.runtime.system.SystemPlatform;
+import io.tidemark.storage.node.Limits;
+import io.tidemark.storage.node.NodeStore;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import java.nio.file.Path;
@@ -16,11 +18,10 @@ public final class TestNode {
 
   private final Simulation simulation;
 
-  TestNode(Simulation simulation, String name, long budgetBytes) {
+  TestNode(Simulation simulation, String name, Limits limits) {
     this.simulation = simulation;
     machine =
-        simulation.addNode(
-            new NodeId(name), platform -> store = Stores.open(platform, budgetBytes));
+        simulation.addNode(new NodeId(name), platform -> store = NodeStore.open(platform, limits));
     machine.start();
   }
 

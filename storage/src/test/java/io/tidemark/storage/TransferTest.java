@@ -10,7 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class TransferTest extends StoreStory {
-  private final TestNode other = new TestNode(simulation, "b", BUDGET_BYTES);
+  private final TestNode other = new TestNode(simulation, "b", ROOMY);
   private final Shard target = other.store.create(0);
 
   @Test

@@ -64,7 +64,7 @@ class VersionsTest extends StoreStory {
 
   @Test
   void aDamagedOrMisplacedDeltaChangesNothing() {
-    Shard replica = new TestNode(simulation, "b", BUDGET_BYTES).store.create(0);
+    Shard replica = new TestNode(simulation, "b", ROOMY).store.create(0);
     Rows.put(shard(), STOCK, "lamp", "5");
     Delta first = seal();
     byte[] damaged = first.changes().clone();

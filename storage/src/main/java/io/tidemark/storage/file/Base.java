@@ -1,17 +1,31 @@
 package io.tidemark.storage.file;
 
+import io.tidemark.storage.format.Input;
+import io.tidemark.storage.format.Output;
 import io.tidemark.types.Stamp;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Where a restart finds one copy: a segment, and then its records from a position of the log on.
+ * Where a restart finds one copy: its segments, and then its records from a position of the log on.
  *
- * @param segment the segment's id, or {@link #NO_SEGMENT} for a copy that starts empty
- * @param stamp the committed epoch that the segment holds
+ * @param segments their ids, newest first, and none for a copy that starts empty
+ * @param stamp the committed epoch that the segments hold
  */
-public record Base(int shard, long copy, long segment, Stamp stamp, long logPosition) {
-  public static final long NO_SEGMENT = 0;
+public record Base(int shard, long copy, List<Long> segments, Stamp stamp, long logPosition) {
+  void writeTo(Output out) {
+    out.number(shard).number(copy).number(segments.size());
+    segments.forEach(out::number);
+    out.stamp(stamp).number(logPosition);
+  }
 
-  public boolean hasSegment() {
-    return segment != NO_SEGMENT;
+  static Base read(Input in) {
+    int shard = in.smallNumber();
+    long copy = in.number();
+    List<Long> segments = new ArrayList<>();
+    for (int left = in.smallNumber(); left > 0; left--) {
+      segments.add(in.number());
+    }
+    return new Base(shard, copy, segments, in.stamp(), in.number());
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.storage.file;
 import io.tidemark.runtime.Disk;
 import io.tidemark.storage.format.Output;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * calls that touch the disk say so. Safe from any thread.
  */
 public final class Log {
+  private static final String DRAFT = "log.draft";
+  private static final int COPY_BYTES = 1 << 20;
+
   private final Disk folder;
   private final NavigableSet<Long> fileStarts;
   private volatile long fileBytes = Long.MAX_VALUE;
@@ -24,7 +28,7 @@ public final class Log {
   private final Object fileLock = new Object();
   private Output spare = new Output();
   private Disk.@Nullable File file;
-  private long written;
+  private volatile long written;
   private long synced;
   private boolean folderChanged;
   private @Nullable UncheckedIOException failure;
@@ -40,12 +44,13 @@ public final class Log {
     fileStarts = new ConcurrentSkipListSet<>(FileKind.LOG.list(folder));
     written = earliestEnd;
     if (!fileStarts.isEmpty()) {
-      // A killed process leaves records that were never synced, and new ones will build on them.
-      try (Disk.File last = folder.open(FileKind.LOG.fileName(fileStarts.last()))) {
-        last.sync();
+      String name = FileKind.LOG.fileName(fileStarts.last());
+      try (Disk.File last = folder.open(name)) {
         written = Math.max(written, fileStarts.last() + last.size());
+        makeDurable(name, last);
       }
     }
+
     synced = written;
     end = written;
   }
@@ -65,10 +70,9 @@ public final class Log {
     return end;
   }
 
-  public int queuedBytes() {
-    synchronized (queueLock) {
-      return queue.size();
-    }
+  /** Returns how much is in memory and not yet written. */
+  public long queuedBytes() {
+    return end - written;
   }
 
   /** Returns about how much the files hold. */
@@ -140,17 +144,53 @@ public final class Log {
         change.run();
       } catch (UncheckedIOException e) {
         failure = e;
+        cutUnsyncedTail(e);
         throw e;
       }
+    }
+  }
+
+  /**
+   * The last file may have records that were never synced, and new ones will build on them. If its
+   * last fsync failed, the cache has pages that no later one writes, so only a copy is safe. With
+   * no room for that, the log can be read but confirms nothing.
+   */
+  private void makeDurable(String name, Disk.File last) {
+    try {
+      try (Disk.File copy = folder.create(DRAFT)) {
+        ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(COPY_BYTES, last.size()));
+        for (long at = 0, size = last.size(); at < size; at += COPY_BYTES) {
+          last.read(at, buffer.clear().limit((int) Math.min(COPY_BYTES, size - at)));
+          copy.append(buffer.flip());
+        }
+        copy.sync();
+      }
+      folder.rename(DRAFT, name);
+      folder.syncFolder();
+    } catch (UncheckedIOException e) {
+      failure = e;
+      folder.delete(DRAFT);
+      last.sync();
+    }
+  }
+
+  private void cutUnsyncedTail(UncheckedIOException cause) {
+    try {
+      if (file != null) {
+        file.truncate(synced - fileStarts.last());
+      }
+    } catch (UncheckedIOException e) {
+      cause.addSuppressed(e);
     }
   }
 
   private void writeQueue() {
     Output records = takeQueue();
     int bytes = records.size();
+    long start = written;
     if (bytes > 0) {
       records.drainTo(currentFile());
-      written += bytes;
+      written = start + bytes;
     }
   }
 

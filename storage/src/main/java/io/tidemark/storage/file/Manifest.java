@@ -6,6 +6,7 @@ import io.tidemark.storage.format.Frame;
 import io.tidemark.storage.format.FrameFile;
 import io.tidemark.storage.format.Input;
 import io.tidemark.storage.format.Output;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The file that names each copy's base. It alone decides which files are deleted, and deletes them
- * only after a version that no longer needs them is durable. Safe from any thread.
+ * only after a version that no longer needs them is durable. The file holds its frame twice, since
+ * without it all copies are lost. Safe from any thread.
  */
 public final class Manifest {
   private static final Logger LOG = LoggerFactory.getLogger(Manifest.class);
@@ -36,31 +38,32 @@ public final class Manifest {
 
   private Manifest(Disk folder, List<Base> stored) {
     this.folder = folder;
-    this.log = new Log(folder, stored.stream().mapToLong(Base::logPosition).max().orElse(0));
     NavigableSet<Long> orphans = FileKind.SEGMENT.list(folder);
     lastId = orphans.isEmpty() ? 0 : orphans.last();
     for (Base base : stored) {
       bases.put(base.shard(), base);
-      orphans.remove(base.segment());
-      lastId = Math.max(lastId, Math.max(base.copy(), base.segment()));
+      base.segments().forEach(orphans::remove);
+      lastId = Math.max(lastId, base.segments().stream().reduce(base.copy(), Math::max));
     }
-    obsoleteSegments.addAll(orphans);
+    // They go before anything is written, because they may be what has filled the disk.
+    orphans.forEach(id -> folder.delete(FileKind.SEGMENT.fileName(id)));
+    this.log = new Log(folder, stored.stream().mapToLong(Base::logPosition).max().orElse(0));
   }
 
-  /** Reads the manifest and opens the log. A damaged manifest names no copies. */
+  /** Reads the manifest and opens the log. A destroyed manifest names no copies. */
   public static Manifest open(Disk folder) {
     // A killed process may have left a rename that a power cut would still undo.
     folder.syncFolder();
     List<Base> stored = new ArrayList<>();
     if (folder.list().contains(NAME)) {
       try (FrameFile file = new FrameFile(folder, NAME)) {
-        Input in = Frame.MANIFEST.open(file.next());
-        while (in.hasMore()) {
-          stored.add(new Base(in.smallNumber(), in.number(), in.number(), in.stamp(), in.number()));
+        for (Input in = readEitherFrame(file); in.hasMore(); ) {
+          stored.add(Base.read(in));
         }
       } catch (StorageFailure e) {
         LOG.error(
-            "The manifest is damaged, so this node starts without copies: {}", e.getMessage());
+            "The manifest is destroyed, so this node starts without copies: {}", e.getMessage());
+        LostFiles.setAside(folder);
       }
     }
     return new Manifest(folder, stored);
@@ -75,24 +78,37 @@ public final class Manifest {
     return ++lastId;
   }
 
+  public synchronized int size() {
+    return bases.size();
+  }
+
   public synchronized List<Base> bases() {
     return List.copyOf(bases.values());
   }
 
   /** Names a new copy, in place of any other of its shard. */
   public synchronized void add(Base base) {
-    retire(bases.put(base.shard(), base));
+    retire(bases.put(base.shard(), base), List.of());
     copyChanges++;
   }
 
   public synchronized void remove(int shard) {
-    retire(bases.remove(shard));
+    retire(bases.remove(shard), List.of());
     copyChanges++;
   }
 
-  /** Gives a copy a later base, unless the copy has been removed or replaced meanwhile. */
-  public synchronized void advance(Base base) {
-    retire(find(base.shard(), base.copy()) == null ? base : bases.put(base.shard(), base));
+  /**
+   * Gives copies later bases, unless they have been removed or replaced meanwhile. Only the last
+   * base of each copy can be saved, so only its segments must be durable.
+   */
+  public synchronized void advance(List<Base> oldestFirst) {
+    for (Base base : oldestFirst) {
+      if (find(base.shard(), base.copy()) == null) {
+        retire(base, List.of());
+      } else {
+        retire(bases.put(base.shard(), base), base.segments());
+      }
+    }
   }
 
   /** Passes a copy's base, or null if it is gone, to an action during which no file is deleted. */
@@ -119,8 +135,7 @@ public final class Manifest {
       synchronized (this) {
         Frame.MANIFEST.begin(out);
         for (Base base : bases.values()) {
-          out.number(base.shard()).number(base.copy()).number(base.segment());
-          out.stamp(base.stamp()).number(base.logPosition());
+          base.writeTo(out);
           oldestPosition = Math.min(oldestPosition, base.logPosition());
         }
         Frame.end(out, 0);
@@ -128,7 +143,7 @@ public final class Manifest {
         obsoleteSegments.clear();
         changes = copyChanges;
       }
-      replaceFile(out);
+      replaceFile(out.take());
       synchronized (this) {
         savedCopyChanges = changes;
       }
@@ -137,9 +152,18 @@ public final class Manifest {
     }
   }
 
-  private void replaceFile(Output contents) {
+  private static Input readEitherFrame(FrameFile file) {
+    try {
+      return Frame.MANIFEST.open(file.readAt(0));
+    } catch (StorageFailure e) {
+      LOG.warn("Reading the manifest's second half, because {}", e.getMessage());
+      return Frame.MANIFEST.open(file.readAt(file.size() / 2));
+    }
+  }
+
+  private void replaceFile(byte[] frame) {
     try (Disk.File file = folder.create(DRAFT)) {
-      contents.drainTo(file);
+      file.append(ByteBuffer.allocate(2 * frame.length).put(frame).put(frame).flip());
       file.sync();
     }
     // Otherwise a power cut could keep the rename and lose a new segment that it names.
@@ -157,9 +181,9 @@ public final class Manifest {
     return base != null && base.copy() == copy ? base : null;
   }
 
-  private void retire(@Nullable Base base) {
-    if (base != null && base.hasSegment()) {
-      obsoleteSegments.add(base.segment());
+  private void retire(@Nullable Base base, List<Long> kept) {
+    if (base != null) {
+      base.segments().stream().filter(id -> !kept.contains(id)).forEach(obsoleteSegments::add);
     }
   }
 }

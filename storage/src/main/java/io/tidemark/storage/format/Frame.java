@@ -11,14 +11,16 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 public enum Frame {
-  DELTA('D', 1),
+  DELTA('D', 2),
   LOG_RECORD('L', 1),
-  SEGMENT('S', 1),
-  MANIFEST('M', 1),
-  TRANSFER('T', 1);
+  BLOCK('B', 1),
+  DIRECTORY('S', 2),
+  TRAILER('E', 1),
+  MANIFEST('M', 2),
+  TRANSFER('T', 2);
 
   static final int PREFIX_BYTES = Long.BYTES;
-  private static final int HEADER_BYTES = PREFIX_BYTES + 2;
+  public static final int HEADER_BYTES = PREFIX_BYTES + 2;
 
   private final byte kind;
   private final byte version;
@@ -49,20 +51,35 @@ public enum Frame {
    * @throws UnknownFormat if it is sound, but from a later version of Tidemark
    */
   public Input open(byte[] frame) {
-    if (frame.length < HEADER_BYTES
-        || Words.read(frame, 0) != prefix(frame, 0, frame.length)
-        || frame[PREFIX_BYTES] != kind) {
+    return open(frame, 0, frame.length);
+  }
+
+  /** As {@link #open(byte[])}, for a frame within an array. */
+  public Input open(byte[] data, int start, int end) {
+    if (!isSound(data, start, end) || data[start + PREFIX_BYTES] != kind) {
       throw new StorageFailure("a %s frame fails its checksum".formatted(this), null);
     }
-    if (frame[PREFIX_BYTES + 1] != version) {
-      throw new UnknownFormat(this, frame[PREFIX_BYTES + 1], version);
+    if (data[start + PREFIX_BYTES + 1] != version) {
+      throw new UnknownFormat(this, data[start + PREFIX_BYTES + 1], version);
     }
-    return new Input(frame, HEADER_BYTES, frame.length);
+    return new Input(data, start + HEADER_BYTES, end);
+  }
+
+  /** Checks a frame of any kind, and tells whether it is of this one. */
+  public boolean isKindOf(byte[] frame) {
+    if (!isSound(frame, 0, frame.length)) {
+      throw new StorageFailure("a frame fails its checksum", null);
+    }
+    return frame[PREFIX_BYTES] == kind;
   }
 
   /** Returns the length of the frame that starts here, which means nothing if it is damaged. */
-  static int length(byte[] data, int start) {
+  public static int length(byte[] data, int start) {
     return (int) Words.read(data, start);
+  }
+
+  private static boolean isSound(byte[] data, int start, int end) {
+    return end - start >= HEADER_BYTES && Words.read(data, start) == prefix(data, start, end);
   }
 
   private static long prefix(byte[] data, int start, int end) {

@@ -19,8 +19,12 @@ public final class FrameFile implements AutoCloseable {
 
   /** Opens the file. What is appended to it later is not seen. */
   public FrameFile(Disk folder, String name) {
+    this(name, folder.open(name));
+  }
+
+  public FrameFile(String name, Disk.File file) {
     this.name = name;
-    this.file = folder.open(name);
+    this.file = file;
     this.size = file.size();
   }
 
@@ -61,7 +65,7 @@ public final class FrameFile implements AutoCloseable {
 
   /** Brings the bytes into the window, and returns their offset there. */
   private int fetch(long start, int length, int readAhead) {
-    if (length < Frame.PREFIX_BYTES || length > size - start) {
+    if (start < 0 || length < Frame.PREFIX_BYTES || length > size - start) {
       throw new StorageFailure("%s has no whole frame at byte %d".formatted(name, start), null);
     }
     if (start < windowStart || start + length > windowStart + window.length) {

@@ -8,6 +8,9 @@ import java.util.Arrays;
 
 /** Reads what {@link Output} wrote. The bytes have passed a checksum and are trusted. */
 public final class Input {
+  /** Has nothing to read, so all threads can share it. */
+  public static final Input EMPTY = new Input(new byte[0], 0, 0);
+
   final byte[] data;
   int at;
   private final int end;
@@ -42,6 +45,11 @@ public final class Input {
 
   public int smallNumber() {
     return (int) number();
+  }
+
+  public long word() {
+    at += Long.BYTES;
+    return Words.read(data, at - Long.BYTES);
   }
 
   public Stamp stamp() {

@@ -26,6 +26,14 @@ public final class Output {
     return this;
   }
 
+  /** Writes a number in eight bytes. */
+  public Output word(long value) {
+    reserve(Long.BYTES);
+    Words.write(data, size, value);
+    size += Long.BYTES;
+    return this;
+  }
+
   public Output stamp(Stamp stamp) {
     return number(stamp.generation()).number(stamp.epoch());
   }
@@ -36,9 +44,13 @@ public final class Output {
 
   /** Writes a length and that many bytes. */
   public Output bytes(byte[] bytes) {
-    number(bytes.length).reserve(bytes.length);
-    System.arraycopy(bytes, 0, data, size, bytes.length);
-    size += bytes.length;
+    return bytes(bytes, 0, bytes.length);
+  }
+
+  public Output bytes(byte[] bytes, int at, int length) {
+    number(length).reserve(length);
+    System.arraycopy(bytes, at, data, size, length);
+    size += length;
     return this;
   }
 
@@ -64,6 +76,11 @@ public final class Output {
     if (data.length > MAX_IDLE_BYTES) {
       data = new byte[INITIAL_BYTES];
     }
+  }
+
+  /** Returns a reader of the contents, which is good until they change. */
+  public Input read() {
+    return new Input(data, 0, size);
   }
 
   /** Returns the contents, and clears the buffer. */

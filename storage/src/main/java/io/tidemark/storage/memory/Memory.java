@@ -18,12 +18,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A block's place is its offset in all slabs laid end to end, oldest first. The lowest place
  * that fits is used, so that young slabs fall empty, and so that nothing depends on real addresses.
  */
+@SuppressWarnings("NonAtomicVolatileUpdate") // The counts change only under the monitor.
 public final class Memory {
   public static final int CACHE_LINE_BYTES = 64;
   public static final int MIN_BLOCK_BYTES = 256;
 
   private static final long MIN_SLAB_BYTES = 128 << 10;
   private static final long MAX_SLAB_BYTES = 32 << 20;
+  private static final int SLABS_PER_BUDGET = 64;
+
+  private final long maxSlabBytes;
 
   private final NavigableMap<Long, Slab> byAddress = new TreeMap<>();
   private final NavigableMap<Long, Slab> byPlace = new TreeMap<>();
@@ -35,8 +39,15 @@ public final class Memory {
   private @Nullable Slab spare;
 
   private long nextPlace;
-  private long reservedBytes;
-  private long usedBytes;
+  private volatile long reservedBytes;
+  private volatile long usedBytes;
+
+  /** The budget is not enforced here. It only keeps slabs small beside it. */
+  public Memory(long budgetBytes) {
+    maxSlabBytes =
+        Math.clamp(
+            Long.highestOneBit(budgetBytes / SLABS_PER_BUDGET), MIN_SLAB_BYTES, MAX_SLAB_BYTES);
+  }
 
   /** Returns the size of the smallest block that holds this many bytes. */
   public static long blockBytes(long bytes) {
@@ -49,7 +60,7 @@ public final class Memory {
       addSlab(
           Math.max(
               bytes,
-              Math.clamp(Long.highestOneBit(reservedBytes / 2), MIN_SLAB_BYTES, MAX_SLAB_BYTES)));
+              Math.clamp(Long.highestOneBit(reservedBytes / 2), MIN_SLAB_BYTES, maxSlabBytes)));
     }
     var lowest =
         Collections.min(
@@ -85,11 +96,11 @@ public final class Memory {
   }
 
   /** Returns how much has been taken from the operating system. */
-  public synchronized long reservedBytes() {
+  public long reservedBytes() {
     return reservedBytes;
   }
 
-  public synchronized long usedBytes() {
+  public long usedBytes() {
     return usedBytes;
   }
 

@@ -1,57 +1,58 @@
 package io.tidemark.storage.node;
 
-import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Loop;
-import io.tidemark.storage.EpochGone;
-import io.tidemark.storage.file.Base;
-import io.tidemark.storage.file.FileKind;
 import io.tidemark.storage.file.LogReader;
-import io.tidemark.storage.shard.SegmentWriter;
-import io.tidemark.storage.shard.ShardState;
-import java.util.ArrayList;
+import io.tidemark.storage.shard.Checkpoint;
+import io.tidemark.storage.shard.Size;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
- * Bounds the log by giving each copy in turn a new segment. It spreads one round over the bytes
- * that the log is allowed, which keep all files within twice the live data. It belongs to its loop.
+ * Bounds the log by giving each copy in turn a checkpoint. It spreads one round over the bytes that
+ * the log is allowed. It belongs to its loop.
  */
 final class Compactor {
-  /** Each step up saves much rewriting: the log gets all the room that the segments leave. */
-  private static final int FILE_BYTES_PER_LIVE_BYTE = 2;
-
   private static final int CHECKPOINTS_PER_SAVE = 16;
   private static final int FILES_PER_ALLOWANCE = 16;
-  private static final long MAX_LOG_FILE_BYTES = 256 << 20;
+
+  /** Opening a store copies the last file. */
+  private static final long MAX_LOG_FILE_BYTES = 64 << 20;
 
   private final NodeFiles files;
+  private final Checkpointer checkpointer;
   private final Loop loop;
   private final Supplier<List<Copy>> copies;
-  private final long minAllowance;
+  private final LogAllowance logAllowance;
   private final AtomicBoolean isScheduled = new AtomicBoolean();
-  private final AtomicLong segmentBytesWritten = new AtomicLong();
   private long reloggedBytes;
   private long pacedUpTo;
 
-  /** The log may always grow to the least allowance, so that small stores seldom compact. */
-  Compactor(NodeFiles files, Loop loop, Supplier<List<Copy>> copies, long minAllowance) {
+  private record Turn(Copy copy, long neededFrom) {}
+
+  Compactor(
+      NodeFiles files,
+      Checkpointer checkpointer,
+      Loop loop,
+      Supplier<List<Copy>> copies,
+      LogAllowance logAllowance) {
     this.files = files;
+    this.checkpointer = checkpointer;
     this.loop = loop;
     this.copies = copies;
-    this.minAllowance = minAllowance;
+    this.logAllowance = logAllowance;
     this.pacedUpTo = files.log.end();
-    limitLogFiles(minAllowance);
+    limitLogFiles(logAllowance.least());
   }
 
-  /** Has the checkpoints written that are due. Safe from any thread. */
+  /** Has the checkpoints written that are due, and all saved. Safe from any thread. */
   void wake() {
     if (isScheduled.compareAndSet(false, true)) {
       loop.execute(() -> {
         isScheduled.set(false);
         files.attempt(this::compact);
+        checkpointer.save();
       });
     }
   }
@@ -60,30 +61,27 @@ final class Compactor {
   void findBloat() {
     List<Copy> all = copies.get();
     for (Copy copy : all) {
-      ShardState.Size size = copy.state.size();
+      Size size = copy.state.size();
       long needed = size.liveBytes() + size.pinnedBytes();
-      if (size.collections() != copy.checkpointedCollections
-          && copy.segment.dataBytes()
-              > needed + needed / 4 + minAllowance / FILES_PER_ALLOWANCE / all.size()) {
-        copy.needsCheckpoint = true;
+      // In a spilled copy, newer segments hide rows of older ones all the time.
+      long slack = size.liveBytes() / (copy.state.isSpilled() ? 2 : 4) + size.pinnedBytes() / 4;
+      if (size.collections() != copy.rewrittenAtCollections
+          && copy.state.stack().dataBytes()
+              > needed + slack + logAllowance.least() / FILES_PER_ALLOWANCE / all.size()) {
+        copy.needsRewrite = true;
       }
     }
   }
 
-  long segmentBytesWritten() {
-    return segmentBytesWritten.get();
-  }
-
   private void compact() {
-    List<Copy> oldestFirst = new ArrayList<>(copies.get());
-    oldestFirst.sort(Comparator.comparingLong(copy -> copy.neededFrom));
-    long allowance = allowance(oldestFirst);
-    limitLogFiles(allowance);
+    List<Copy> all = copies.get();
     long logged = loggedBytes();
-    long step = Math.max(1, allowance / Math.max(1, oldestFirst.size()));
+    long allowance = logAllowance.bytes(all, logged, files.measureFreeBytes());
+    limitLogFiles(allowance);
+    long step = Math.max(1, allowance / Math.max(1, all.size()));
     pacedUpTo = Math.max(pacedUpTo, logged - allowance);
     int written = 0;
-    for (Copy copy : oldestFirst) {
+    for (Copy copy : oldestFirst(all)) {
       boolean isItsTurn = logged - pacedUpTo >= step;
       if (isDue(copy, isItsTurn, allowance)) {
         pacedUpTo += isItsTurn ? step : 0;
@@ -94,20 +92,29 @@ final class Compactor {
         }
       }
     }
-    if (written > 0) {
-      files.manifest.save();
-    }
+  }
+
+  /** Evictions move the positions meanwhile, and a sort needs them to stand still. */
+  private static List<Copy> oldestFirst(List<Copy> all) {
+    return all.stream()
+        .map(copy -> new Turn(copy, copy.neededFrom))
+        .sorted(Comparator.comparingLong(Turn::neededFrom))
+        .map(Turn::copy)
+        .toList();
   }
 
   /** A checkpoint frees the log only up to the horizon, so it is no use while that stands still. */
   private boolean isDue(Copy copy, boolean isItsTurn, long allowance) {
-    if (copy.needsCheckpoint) {
+    if (copy.needsRewrite) {
       return true;
     }
+    long heldBytes = files.log.end() - copy.neededFrom;
     if (isItsTurn) {
-      return copy.tail().position() > copy.neededFrom || isStuck(copy, allowance);
+      // Evictions may give a spilled copy all the checkpoints that it needs.
+      boolean canWait = copy.state.isSpilled() && heldBytes < allowance - allowance / 4;
+      return !canWait && (copy.tail().position() > copy.neededFrom || isStuck(copy, allowance));
     }
-    return files.log.end() - copy.neededFrom > allowance + allowance / FILES_PER_ALLOWANCE
+    return heldBytes > allowance + allowance / FILES_PER_ALLOWANCE
         && copy.tail().position() - copy.neededFrom > allowance / 2;
   }
 
@@ -115,44 +122,16 @@ final class Compactor {
     return copy.isStuckBefore(files.log.end() - allowance / 4);
   }
 
-  private long allowance(List<Copy> all) {
-    long live = 0;
-    long room = 0;
-    for (Copy copy : all) {
-      ShardState.Size size = copy.state.size();
-      live += size.liveBytes();
-      long data = size.liveBytes() + size.pinnedBytes();
-      long limit = FILE_BYTES_PER_LIVE_BYTE * size.liveBytes() + size.pinnedBytes();
-      room += limit - Math.max(data, copy.segment.fileBytes());
-    }
-    // An eighth is left for the files that are waiting to be deleted.
-    return Math.max(minAllowance, Math.max(live / 2, room - room / 8));
-  }
-
   private void checkpoint(Copy copy, long allowance) {
-    copy.needsCheckpoint = false;
-
-    long id = files.manifest.newId();
-    String name = FileKind.SEGMENT.fileName(id);
-    SegmentWriter writer = copy.state.freeze();
-    try (Disk.File file = files.folder.create(name)) {
-      copy.checkpointedCollections = copy.state.size().collections();
-      if (isStuck(copy, allowance)) {
-        relogTail(copy);
-      }
-      Copy.Logged tail = copy.tail();
-      long dataBytes = writer.writeTo(file);
-      copy.state.thaw();
-      file.sync();
-      copy.segment = new SegmentSize(file.size(), dataBytes);
-      segmentBytesWritten.addAndGet(file.size());
-      copy.neededFrom = tail.position();
-      files.manifest.advance(new Base(copy.shard, copy.id, id, tail.stamp(), tail.position()));
-    } catch (EpochGone _) {
-      files.folder.delete(name);
-    } finally {
-      copy.state.thaw();
-    }
+    Checkpoint.Reason reason =
+        copy.needsRewrite ? Checkpoint.Reason.REWRITE : Checkpoint.Reason.TRIM_LOG;
+    Runnable relogIfStuck =
+        () -> {
+          if (isStuck(copy, allowance)) {
+            relogTail(copy);
+          }
+        };
+    copy.ifUnclaimed(() -> checkpointer.write(copy, reason, relogIfStuck));
   }
 
   private void relogTail(Copy copy) {

@@ -9,10 +9,12 @@ import io.tidemark.storage.file.LogRecord;
 import io.tidemark.storage.shard.Epoch;
 import io.tidemark.storage.shard.Horizon;
 import io.tidemark.storage.shard.ShardState;
+import io.tidemark.storage.shard.Size;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.Stamp;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's state in memory, kept in step with the node's log. Safe from any thread. */
@@ -24,29 +26,50 @@ final class Copy {
   final long id;
   final ShardState state;
 
-  volatile SegmentSize segment;
-
-  /** Set when its files turn out to be damaged, so that a checkpoint replaces them. */
-  volatile boolean needsCheckpoint;
+  /** Set when its files are damaged or bloated, so that a checkpoint replaces them all. */
+  volatile boolean needsRewrite;
 
   /** The position from which a restart needs the log. */
-  long neededFrom;
+  volatile long neededFrom;
 
-  /** The state's count of collections at the last checkpoint. */
-  long checkpointedCollections = -1;
+  /** The state's count of collections when all its segments were last replaced. */
+  volatile long rewrittenAtCollections = -1;
+
+  /** Its size after the last eviction, if that freed next to nothing. */
+  volatile @Nullable Size afterUselessEviction;
+
+  private final AtomicBoolean isClaimed = new AtomicBoolean();
+
+  /** While a restart replays the log, the copy has seen only the records before this position. */
+  private long replayedUpTo = Long.MAX_VALUE;
 
   private final NodeFiles files;
   private @Nullable Retention awaited;
   private long changes;
   private long changesAtLastVisit = -1;
 
-  Copy(Base base, ShardState state, SegmentSize segment, NodeFiles files) {
+  Copy(Base base, ShardState state, NodeFiles files) {
     this.shard = base.shard();
     this.id = base.copy();
     this.neededFrom = base.logPosition();
     this.state = state;
-    this.segment = segment;
+
     this.files = files;
+  }
+
+  /** Runs a checkpoint, an eviction or a load, unless another is running. */
+  void ifUnclaimed(Runnable work) {
+    if (isClaimed.compareAndSet(false, true)) {
+      try {
+        work.run();
+      } finally {
+        isClaimed.set(false);
+      }
+    }
+  }
+
+  boolean isClaimed() {
+    return isClaimed.get();
   }
 
   synchronized Delta seal(Stamp stamp, Retention retention) {
@@ -73,8 +96,17 @@ final class Copy {
     log(predecessor, record.changes());
   }
 
+  synchronized void beginReplay() {
+    replayedUpTo = neededFrom;
+  }
+
+  synchronized void endReplay() {
+    replayedUpTo = Long.MAX_VALUE;
+  }
+
   /** Takes in a record of this node's log, unless damage has broken the chain before it. */
   synchronized void replay(LogRecord record, long position) {
+    replayedUpTo = position + 1;
     switch (record) {
       case LogRecord.Append append -> {
         if (append.predecessor().equals(state.head().stamp())) {
@@ -123,7 +155,8 @@ final class Copy {
   synchronized Logged tail() {
     List<Epoch> recent = state.recentEpochs();
     return new Logged(
-        recent.getFirst().stamp(), recent.size() > 1 ? recent.get(1).logPosition : files.log.end());
+        recent.getFirst().stamp(),
+        recent.size() > 1 ? recent.get(1).logPosition : Math.min(replayedUpTo, files.log.end()));
   }
 
   /** Tells whether there are deltas after the horizon, and all were logged before the position. */

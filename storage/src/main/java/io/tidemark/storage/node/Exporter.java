@@ -13,14 +13,16 @@ import io.tidemark.storage.format.Frame;
 import io.tidemark.storage.format.FrameFile;
 import io.tidemark.storage.format.Output;
 import io.tidemark.storage.shard.Epoch;
-import io.tidemark.storage.shard.SegmentReader;
 import io.tidemark.types.Stamp;
+import java.io.ByteArrayOutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
-/** Sends a copy from its files: the deltas that the receiver lacks, or else its segment as well. */
+/**
+ * Sends a copy from its files: the deltas that the receiver lacks, or else its segments as well.
+ */
 final class Exporter implements Shard.Export {
   private static final int CHUNK_BYTES = 1 << 20;
 
@@ -29,10 +31,14 @@ final class Exporter implements Shard.Export {
   private final Stamp theirHead;
   private final Output out = new Output();
   private final Deque<Copy.Logged> deltas = new ArrayDeque<>();
+
+  /** Those that have yet to be sent, newest first. */
+  private final Deque<FrameFile> segments = new ArrayDeque<>();
+
   private Copy.Logged end;
   private @Nullable Base base;
   private @Nullable LogReader log;
-  private @Nullable FrameFile segment;
+
   private @Nullable TransferPart part;
   private boolean started;
 
@@ -52,7 +58,7 @@ final class Exporter implements Shard.Export {
       }
       return part == null ? null : chunk(part);
     } catch (StorageFailure | UncheckedIOException e) {
-      copy.needsCheckpoint = true;
+      copy.needsRewrite = true;
       throw new StorageFailure(
           "shard %d cannot be exported: %s".formatted(copy.shard, e.getMessage()), e);
     }
@@ -66,10 +72,8 @@ final class Exporter implements Shard.Export {
       log.close();
       log = null;
     }
-    if (segment != null) {
-      segment.close();
-      segment = null;
-    }
+    segments.forEach(FrameFile::close);
+    segments.clear();
   }
 
   /** Follows the log back from the end, to the receiver's head or else to the segment. */
@@ -97,7 +101,7 @@ final class Exporter implements Shard.Export {
       throw lost(at);
     }
     deltas.removeIf(delta -> delta.stamp().epoch() <= start.stamp().epoch());
-    return start.hasSegment() ? TransferPart.SEGMENT : TransferPart.EMPTY;
+    return segments.isEmpty() ? TransferPart.EMPTY : TransferPart.SEGMENT;
   }
 
   private void openFiles(@Nullable Base current) {
@@ -106,8 +110,8 @@ final class Exporter implements Shard.Export {
     }
     base = current;
     log = files.log.openReader();
-    if (current.hasSegment()) {
-      segment = new FrameFile(files.folder, FileKind.SEGMENT.fileName(current.segment()));
+    for (long id : current.segments()) {
+      segments.add(new FrameFile(files.folder, FileKind.SEGMENT.fileName(id)));
     }
   }
 
@@ -120,7 +124,7 @@ final class Exporter implements Shard.Export {
     part =
         switch (sent) {
           case EMPTY -> TransferPart.DELTAS;
-          case SEGMENT -> writeSegment(requireNonNull(segment));
+          case SEGMENT -> writeSegment(segments.getLast());
           case DELTAS -> writeDeltas();
           case END -> {
             out.stamp(end.stamp());
@@ -132,14 +136,20 @@ final class Exporter implements Shard.Export {
   }
 
   private TransferPart writeSegment(FrameFile file) {
-    while (out.size() < CHUNK_BYTES) {
+    out.number(file.position());
+    ByteArrayOutputStream frames = new ByteArrayOutputStream();
+    boolean ended = false;
+    while (!ended && frames.size() < CHUNK_BYTES) {
       byte[] frame = file.next();
-      out.bytes(frame);
-      if (SegmentReader.isLast(frame)) {
-        return TransferPart.DELTAS;
-      }
+      ended = Frame.TRAILER.isKindOf(frame);
+      frames.writeBytes(frame);
     }
-    return TransferPart.SEGMENT;
+    out.bytes(frames.toByteArray());
+    if (ended) {
+      segments.removeLast().close();
+      out.number(segments.size());
+    }
+    return segments.isEmpty() ? TransferPart.DELTAS : TransferPart.SEGMENT;
   }
 
   private TransferPart writeDeltas() {

@@ -3,33 +3,35 @@ package io.tidemark.storage.node;
 import io.tidemark.runtime.Disk;
 import io.tidemark.storage.Shard;
 import io.tidemark.storage.StorageFailure;
-import io.tidemark.storage.file.Base;
 import io.tidemark.storage.file.FileKind;
 import io.tidemark.storage.file.LogRecord;
 import io.tidemark.storage.format.Frame;
 import io.tidemark.storage.format.Input;
-import io.tidemark.storage.shard.SegmentReader;
-import io.tidemark.storage.shard.ShardState;
+import io.tidemark.storage.shard.Spiller;
 import io.tidemark.types.Stamp;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Takes in an export. A segment is built beside the old copy, which stays until it is complete. */
+/**
+ * Takes in an export. Segments are written beside the old copy, which stays until all are there.
+ */
 final class Importer implements Shard.Import {
-
   private final NodeStore store;
   private final NodeFiles files;
   private final NodeShard target;
-  private final SegmentReader reader;
-  private Disk.@Nullable File segment;
-  private long segmentId;
+
+  /** The segments that no copy has taken over yet, oldest first. */
+  private final List<Long> segments = new ArrayList<>();
+
+  private Disk.@Nullable File file;
   private @Nullable Stamp end;
 
   Importer(NodeStore store, NodeShard target) {
     this.store = store;
     this.files = store.files;
     this.target = target;
-    this.reader = new SegmentReader(target.copy.shard, store.memory);
     target.rollBackTo(target.head().epoch());
   }
 
@@ -37,12 +39,7 @@ final class Importer implements Shard.Import {
   public void accept(byte[] chunk) {
     Input in = Frame.TRANSFER.open(chunk);
     switch (TransferPart.BY_CODE.get(in.smallNumber())) {
-      case EMPTY ->
-          store.replace(
-              target,
-              new ShardState(target.copy.shard, store.memory),
-              Base.NO_SEGMENT,
-              SegmentSize.NONE);
+      case EMPTY -> replaceCopy();
       case SEGMENT -> files.write(() -> acceptSegment(in));
       case DELTAS -> acceptDeltas(in);
       case END -> end = in.stamp();
@@ -58,42 +55,49 @@ final class Importer implements Shard.Import {
 
   @Override
   public void close() {
-    reader.close();
-    if (segment != null) {
-      segment.close();
-      segment = null;
-      files.attempt(() -> files.folder.delete(FileKind.SEGMENT.fileName(segmentId)));
+    if (file != null) {
+      file.close();
+      file = null;
     }
+    files.attempt(() -> segments.forEach(id -> files.folder.delete(FileKind.SEGMENT.fileName(id))));
+    segments.clear();
   }
 
   private void acceptSegment(Input in) {
-    if (segment == null) {
-      segmentId = files.manifest.newId();
-      segment = files.folder.create(FileKind.SEGMENT.fileName(segmentId));
+    if (file == null) {
+      segments.add(files.manifest.newId());
+      file = files.folder.create(FileKind.SEGMENT.fileName(segments.getLast()));
     }
-    Disk.File file = segment;
-    while (in.hasMore()) {
-      byte[] frame = in.bytes();
-      reader.accept(frame);
-      file.append(ByteBuffer.wrap(frame));
+    if (in.number() != file.size()) {
+      throw incomplete();
     }
-    if (reader.isComplete()) {
+    file.append(ByteBuffer.wrap(in.bytes()));
+    if (in.hasMore()) {
       file.sync();
-      store.replace(
-          target, reader.take(), segmentId, new SegmentSize(file.size(), reader.dataBytes()));
-      segment = null;
       file.close();
+      file = null;
+      if (in.number() == 0) {
+        replaceCopy();
+      }
     }
   }
 
-  private void acceptDeltas(Input in) {
+  private void replaceCopy() {
+    store.replace(
+        target,
+        Spiller.open(target.copy.shard, store.budget, files.openStack(segments.reversed())));
+    segments.clear();
+    store.evictor.keepUp();
+  }
 
+  private void acceptDeltas(Input in) {
     while (in.hasMore()) {
       if (!(LogRecord.read(in.bytes()) instanceof LogRecord.Append record)
           || !record.predecessor().equals(target.head())) {
         throw incomplete();
       }
       target.copy.copy(record);
+      store.evictor.keepUp();
     }
     // Writing here holds a fast sender to the pace of this disk.
     files.write(files.log::write);

@@ -3,9 +3,13 @@ package io.tidemark.storage.node;
 import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Loop;
 import io.tidemark.storage.StorageFailure;
+import io.tidemark.storage.file.FileKind;
 import io.tidemark.storage.file.Log;
 import io.tidemark.storage.file.LogRecord;
 import io.tidemark.storage.file.Manifest;
+import io.tidemark.storage.memory.Budget;
+import io.tidemark.storage.segment.Segment;
+import io.tidemark.storage.segment.Stack;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's files, and their group commit. After one failed write nothing is written or confirmed
- * again, because what the disk then holds is unknown.
+ * A node's files, and their group commit. After one failed write, or one damaged block that a copy
+ * relies on, nothing is written or confirmed again. Opening the store anew sorts out what is sound.
  */
 final class NodeFiles {
   private static final Logger LOG = LoggerFactory.getLogger(NodeFiles.class);
@@ -34,12 +38,53 @@ final class NodeFiles {
   private final AtomicBoolean writeIsScheduled = new AtomicBoolean();
   private final AtomicReference<@Nullable StorageFailure> failure = new AtomicReference<>();
   private final List<CompletableFuture<Void>> waiting = new ArrayList<>();
+  private final Segment.Context segments;
+  private volatile long freeBytes;
 
-  NodeFiles(Disk folder, Loop loop) {
+  NodeFiles(Disk folder, Loop loop, Budget budget) {
+    this.segments = new Segment.Context(budget, this::fail);
+    this.freeBytes = folder.freeBytes();
     this.folder = folder;
     this.manifest = Manifest.open(folder);
     this.log = manifest.log();
     this.loop = loop;
+  }
+
+  Segment openSegment(long id, boolean isDurable) {
+    String name = FileKind.SEGMENT.fileName(id);
+    return new Segment(id, name, folder.open(name), isDurable, segments);
+  }
+
+  /** Opens durable segments, or none of them. */
+  Stack openStack(List<Long> newestFirst) {
+    List<Segment> opened = new ArrayList<>();
+    try {
+      newestFirst.forEach(id -> opened.add(openSegment(id, true)));
+      return new Stack(opened);
+    } catch (RuntimeException e) {
+      opened.forEach(Segment::release);
+      throw e;
+    }
+  }
+
+  /** Returns the disk's free bytes as last measured. */
+  long freeBytes() {
+    return freeBytes;
+  }
+
+  long measureFreeBytes() {
+    freeBytes = folder.freeBytes();
+    return freeBytes;
+  }
+
+  @Nullable StorageFailure failure() {
+    return failure.get();
+  }
+
+  void fail(StorageFailure cause) {
+    if (failure.compareAndSet(null, cause)) {
+      LOG.error("The store takes no more writes", cause);
+    }
   }
 
   /** Queues a record, and returns its position. */
@@ -86,10 +131,8 @@ final class NodeFiles {
         work.run();
       }
     } catch (UncheckedIOException e) {
-      if (failure.compareAndSet(
-          null, new StorageFailure("the store's disk failed: " + e.getMessage(), e))) {
-        LOG.error("The store takes no more writes, because its disk failed", e);
-      }
+      fail(new StorageFailure("the store's disk failed: " + e.getMessage(), e));
+
     } finally {
       closing.readLock().unlock();
     }

@@ -31,12 +31,15 @@ final class NodeShard implements Shard {
 
   @Override
   public Delta seal(Stamp stamp) {
-    return copy.seal(stamp, store.retention());
+    Delta delta = copy.seal(stamp, store.retention());
+    store.evictor.keepUp();
+    return delta;
   }
 
   @Override
   public void apply(Delta delta) {
     copy.apply(delta, store.retention());
+    store.evictor.keepUp();
   }
 
   @Override

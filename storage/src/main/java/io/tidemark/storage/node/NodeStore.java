@@ -9,10 +9,12 @@ import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.Store;
 import io.tidemark.storage.Usage;
 import io.tidemark.storage.file.Base;
+import io.tidemark.storage.file.LostFiles;
 import io.tidemark.storage.format.UnknownFormat;
-import io.tidemark.storage.memory.Memory;
+import io.tidemark.storage.memory.Budget;
 import io.tidemark.storage.shard.Holdings;
 import io.tidemark.storage.shard.ShardState;
+import io.tidemark.storage.shard.Size;
 import io.tidemark.types.Stamp;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -25,54 +27,58 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The store of one node. */
 public final class NodeStore implements Store {
-  private static final Logger LOG = LoggerFactory.getLogger(NodeStore.class);
   private static final Duration SWEEP_DELAY = Duration.ofSeconds(1);
-  private static final long MIN_LOG_BYTES = 1 << 10;
-  private static final long MAX_IDLE_LOG_BYTES = 256 << 20;
-  private static final int BUDGET_PER_LOG_BYTE = 64;
-  private static final long LOG_BYTES_PER_LOADER = 32 << 20;
+  private static final long BYTES_PER_LOADER = 32 << 20;
+  private static final int SEGMENTS_PER_LOADER = 128;
   private static final int MAX_LOADERS = 6;
 
+  final Budget budget;
   final NodeFiles files;
-  final Memory memory = new Memory();
-
+  final Checkpointer checkpointer;
+  final Evictor evictor;
   private final Map<Integer, NodeShard> shards = new ConcurrentHashMap<>();
+  private final Loop logLoop;
   private final Loop bulkLoop;
   private final Compactor compactor;
-  private final long memoryBudgetBytes;
+  private final LostFiles lostFiles;
   private final long firstLogPosition;
   private final AtomicBoolean sweepIsScheduled = new AtomicBoolean();
   private volatile Retention retention = new Retention(Stamp.ORIGIN, 0, new long[0], _ -> false);
-  private boolean wasOverBudget;
+
+  /** The copies behind the shards, in their order. */
+  private volatile List<Copy> copies = List.of();
+
   private boolean closed;
 
-  private NodeStore(Platform platform, long memoryBudgetBytes) {
-    Loop logLoop = platform.newLoop("store-log");
-    this.bulkLoop = platform.newBulkLoop("store-compactor");
-    this.memoryBudgetBytes = memoryBudgetBytes;
-    this.files = new NodeFiles(platform.disk().folder("shards"), logLoop);
-    this.firstLogPosition = files.log.end();
-    long minAllowance =
-        Math.clamp(memoryBudgetBytes / BUDGET_PER_LOG_BYTE, MIN_LOG_BYTES, MAX_IDLE_LOG_BYTES);
-    this.compactor = new Compactor(files, bulkLoop, this::copies, minAllowance);
-    List<Loop> loaders = new ArrayList<>(List.of(logLoop));
-    while (loaders.size() < Math.min(MAX_LOADERS, files.log.bytes() / LOG_BYTES_PER_LOADER)) {
-      loaders.add(platform.newLoop("store-loader-" + loaders.size()));
-    }
-    for (Copy copy : new Restart(files, memory, new Crew(loaders)).load()) {
-      shards.put(copy.shard, new NodeShard(this, copy));
-    }
+  private NodeStore(Platform platform, Limits limits) {
+    logLoop = platform.newLoop("store-log");
+    bulkLoop = platform.newBulkLoop("store-compactor");
+    budget = new Budget(limits.memoryBytes());
+    files = new NodeFiles(platform.disk().folder("shards"), logLoop, budget);
+    lostFiles = new LostFiles(files.folder);
+    firstLogPosition = files.log.end();
+    checkpointer = new Checkpointer(files);
+    // Writers wait for eviction, so it does not yield to them.
+    evictor =
+        new Evictor(budget, files, checkpointer, () -> copies, platform.newLoop("store-evictor"));
+    compactor =
+        new Compactor(
+            files,
+            checkpointer,
+            bulkLoop,
+            () -> copies,
+            new LogAllowance(limits, platform.clock()));
   }
 
   /** See {@link Stores#open}. */
-  public static Store open(Platform platform, long memoryBudgetBytes) {
+  public static Store open(Platform platform, Limits limits) {
     try {
-      return new NodeStore(platform, memoryBudgetBytes);
+      NodeStore store = new NodeStore(platform, limits);
+      store.restart(platform);
+      return store;
     } catch (UncheckedIOException | UnknownFormat e) {
       throw new StorageFailure("the store cannot be opened: " + e.getMessage(), e);
     }
@@ -95,16 +101,14 @@ public final class NodeStore implements Store {
     if (closed) {
       throw new StorageFailure("the store is closed", null);
     }
-    Copy copy = register(shard, new ShardState(shard, memory), Base.NO_SEGMENT, SegmentSize.NONE);
-    NodeShard created = new NodeShard(this, copy);
-    release(shards.put(shard, created));
-    return created;
+    return admit(register(shard, new ShardState(shard, budget)));
   }
 
   @Override
   public synchronized void remove(int shard) {
     files.manifest.remove(shard);
     release(shards.remove(shard));
+    listCopies();
   }
 
   @Override
@@ -124,42 +128,44 @@ public final class NodeStore implements Store {
     long live = 0;
     long pinned = 0;
     long segments = 0;
-    for (Copy copy : copies()) {
-      live += copy.state.size().liveBytes();
-      pinned += copy.state.size().pinnedBytes();
-      segments += copy.segment.fileBytes();
+    for (Copy copy : copies) {
+      Size size = copy.state.size();
+      live += size.liveBytes();
+      pinned += size.pinnedBytes();
+      segments += copy.state.stack().fileBytes();
     }
-    long written = files.log.end() - firstLogPosition + compactor.segmentBytesWritten();
-    double pressure = Math.max(0, 10.0 * memory.usedBytes() / memoryBudgetBytes - 9);
-    long free = files.folder.freeBytes();
+    long log = files.log.bytes();
+    long free = files.freeBytes();
     return new Usage(
-        memory.reservedBytes(),
+        budget.memory.reservedBytes(),
         live,
         pinned,
         segments,
-        files.log.bytes(),
-        written,
-        pressure,
-        free / (1.0 + free + segments + files.log.bytes()));
+        log,
+        files.log.end() - firstLogPosition + checkpointer.writtenBytes(),
+        budget.pressure(files.log.queuedBytes()),
+        (double) free / Math.max(1, free + segments + log));
   }
 
   @Override
   public List<Holding> holdings() {
     Holdings holdings = new Holdings();
-    Usage usage = usage();
-    holdings.add(null, Holding.Purpose.LIVE_ROWS, memory.usedBytes(), usage.segmentBytes());
-    holdings.add(null, Holding.Purpose.FREE, usage.memoryBytes() - holdings.memoryBytes(), 0);
-    holdings.add(null, Holding.Purpose.LOG, files.log.queuedBytes(), usage.logBytes());
+    copies.forEach(copy -> copy.state.addTo(holdings));
+    holdings.add(
+        null, Holding.Purpose.FREE, budget.memory.reservedBytes() - holdings.memoryBytes(), 0);
+    holdings.add(null, Holding.Purpose.LOG, files.log.queuedBytes(), files.log.bytes());
     return holdings.list();
   }
 
   @Override
   public void close() {
     files.close();
+    checkpointer.close();
     synchronized (this) {
       closed = true;
       shards.values().forEach(NodeStore::release);
       shards.clear();
+      listCopies();
     }
   }
 
@@ -167,22 +173,51 @@ public final class NodeStore implements Store {
     return retention;
   }
 
+  /** Puts a copy that the manifest names in service, in place of any other of its shard. */
+  synchronized Shard admit(Copy copy) {
+    NodeShard admitted = new NodeShard(this, copy);
+    release(shards.put(copy.shard, admitted));
+    listCopies();
+    return admitted;
+  }
+
   /** Puts an imported state behind a shard, in place of its copy. */
-  synchronized void replace(NodeShard target, ShardState state, long segmentId, SegmentSize size) {
+  synchronized void replace(NodeShard target, ShardState state) {
     Copy old = target.copy;
     if (shards.get(old.shard) != target) {
       state.close();
       throw new StorageFailure("shard %d was removed during its import".formatted(old.shard), null);
     }
-    target.copy = register(old.shard, state, segmentId, size);
+    target.copy = register(old.shard, state);
     old.state.close();
+    listCopies();
   }
 
-  private Copy register(int shard, ShardState state, long segmentId, SegmentSize size) {
+  private void restart(Platform platform) {
+    int stored = files.manifest.bases().stream().mapToInt(base -> base.segments().size()).sum();
+    long wanted = Math.max(files.log.bytes() / BYTES_PER_LOADER, stored / SEGMENTS_PER_LOADER);
+    List<Loop> loaders = new ArrayList<>(List.of(logLoop));
+    while (loaders.size() < Math.min(MAX_LOADERS, wanted)) {
+      loaders.add(platform.newLoop("store-loader-" + loaders.size()));
+    }
+    try {
+      new Restart(this, new Crew(loaders)).load();
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private Copy register(int shard, ShardState state) {
     Base base =
-        new Base(shard, files.manifest.newId(), segmentId, state.head().stamp(), files.log.end());
+        new Base(
+            shard,
+            files.manifest.newId(),
+            state.stack().ids(),
+            state.head().stamp(),
+            files.log.end());
     files.manifest.add(base);
-    return new Copy(base, state, size, files);
+    return new Copy(base, state, files);
   }
 
   private static void release(@Nullable NodeShard shard) {
@@ -191,11 +226,13 @@ public final class NodeStore implements Store {
     }
   }
 
-  private List<Copy> copies() {
-    return shards.values().stream()
-        .map(shard -> shard.copy)
-        .sorted(Comparator.comparingInt(copy -> copy.shard))
-        .toList();
+  private void listCopies() {
+    copies =
+        shards.values().stream()
+            .map(shard -> shard.copy)
+            .sorted(Comparator.comparingInt(copy -> copy.shard))
+            .toList();
+    budget.shareBetween(Math.max(copies.size(), files.manifest.size()));
   }
 
   private void scheduleSweep() {
@@ -207,20 +244,15 @@ public final class NodeStore implements Store {
   /** Copies collect as they take deltas. This does it for those that take none. */
   private void sweep() {
     sweepIsScheduled.set(false);
-    for (Copy copy : copies()) {
+    for (Copy copy : copies) {
       if (!copy.collectIfIdle(retention)) {
         scheduleSweep();
       }
     }
+    files.attempt(() -> lostFiles.noteCommitted(retention.committed().epoch()));
+    evictor.keepUp();
+    evictor.reload();
     compactor.findBloat();
     compactor.wake();
-    boolean isOverBudget = memory.usedBytes() > memoryBudgetBytes;
-    if (isOverBudget && !wasOverBudget) {
-      LOG.warn(
-          "Rows take {} bytes of memory, over the budget of {}",
-          memory.usedBytes(),
-          memoryBudgetBytes);
-    }
-    wasOverBudget = isOverBudget;
   }
 }

@@ -5,12 +5,11 @@ import io.tidemark.storage.file.Base;
 import io.tidemark.storage.file.FileKind;
 import io.tidemark.storage.file.LogReader;
 import io.tidemark.storage.file.LogRecord;
-import io.tidemark.storage.format.FrameFile;
-import io.tidemark.storage.memory.Memory;
-import io.tidemark.storage.shard.SegmentReader;
-import io.tidemark.storage.shard.ShardState;
+import io.tidemark.storage.segment.Stack;
+import io.tidemark.storage.shard.Spiller;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,54 +27,65 @@ final class Restart {
 
   private record Replay(Copy copy, long start, List<Entry> entries) {}
 
+  private final NodeStore store;
   private final NodeFiles files;
-  private final Memory memory;
   private final Crew crew;
   private final Map<Long, Replay> replays = Collections.synchronizedMap(new TreeMap<>());
   private long batchBytes;
 
-  Restart(NodeFiles files, Memory memory, Crew crew) {
-    this.files = files;
-    this.memory = memory;
+  Restart(NodeStore store, Crew crew) {
+    this.store = store;
+    this.files = store.files;
     this.crew = crew;
   }
 
-  List<Copy> load() {
-    Set<Long> segments = FileKind.SEGMENT.list(files.folder);
-    crew.forEach(
-        files.manifest.bases(),
-        base -> {
-          try {
-            replays.put(
-                base.copy(),
-                new Replay(loadSegment(base, segments), base.logPosition(), new ArrayList<>()));
-          } catch (StorageFailure e) {
-            LOG.error("Dropping this node's copy of shard {}: {}", base.shard(), e.getMessage());
-            files.manifest.remove(base.shard());
-          }
-        });
+  void load() {
+    loadSegments();
     try (LogReader log = files.log.openReader()) {
       log.forEach(this::add);
     }
     replayBatch();
+    replays.values().forEach(replay -> replay.copy().endReplay());
     files.attempt(files.manifest::save);
-    return replays.values().stream().map(Replay::copy).toList();
   }
 
-  private Copy loadSegment(Base base, Set<Long> segments) {
-    if (!base.hasSegment()) {
-      return new Copy(base, new ShardState(base.shard(), memory), SegmentSize.NONE, files);
-    }
-    String name = FileKind.SEGMENT.fileName(base.segment());
-    if (!segments.contains(base.segment())) {
-      throw new StorageFailure(name + " is missing", null);
-    }
-    try (FrameFile file = new FrameFile(files.folder, name);
-        SegmentReader reader = new SegmentReader(base.shard(), memory)) {
-      while (!reader.isComplete()) {
-        reader.accept(file.next());
+  /** All directories are read first, so that the budget knows how many keys need filters. */
+  private void loadSegments() {
+    Set<Long> present = FileKind.SEGMENT.list(files.folder);
+    Map<Base, Stack> stacks = new LinkedHashMap<>();
+    try {
+      for (Base base : files.manifest.bases()) {
+        dropIfDamaged(
+            base,
+            () -> {
+              if (!present.containsAll(base.segments())) {
+                throw new StorageFailure("a segment is missing", null);
+              }
+              stacks.put(base, files.openStack(base.segments()));
+            });
       }
-      return new Copy(base, reader.take(), new SegmentSize(file.size(), reader.dataBytes()), files);
+      store.budget.shareBetween(stacks.size());
+      crew.forEach(
+          List.copyOf(stacks.entrySet()),
+          entry -> dropIfDamaged(entry.getKey(), () -> load(entry.getKey(), entry.getValue())));
+    } finally {
+      stacks.values().forEach(Stack::release);
+    }
+  }
+
+  private void load(Base base, Stack stack) {
+    Copy copy = new Copy(base, Spiller.open(base.shard(), store.budget, stack.retain()), files);
+    copy.beginReplay();
+    replays.put(copy.id, new Replay(copy, base.logPosition(), new ArrayList<>()));
+    store.admit(copy);
+  }
+
+  private void dropIfDamaged(Base base, Runnable load) {
+    try {
+      load.run();
+    } catch (StorageFailure e) {
+      LOG.error("Dropping this node's copy of shard {}: {}", base.shard(), e.getMessage());
+      files.manifest.remove(base.shard());
     }
   }
 
@@ -93,12 +103,21 @@ final class Restart {
   }
 
   private void replayBatch() {
-    crew.forEach(
-        List.copyOf(replays.values()),
-        replay -> {
-          replay.entries().forEach(entry -> replay.copy().replay(entry.record(), entry.position()));
-          replay.entries().clear();
-        });
+    crew.forEach(List.copyOf(replays.values()), this::replay);
     batchBytes = 0;
+    store.checkpointer.save();
+  }
+
+  private void replay(Replay replay) {
+    for (Entry entry : replay.entries()) {
+      replay.copy().replay(entry.record(), entry.position());
+      store.evictor.keepUp();
+      StorageFailure failure = files.failure();
+      if (failure != null && store.budget.pressure(0) >= 1) {
+        throw new StorageFailure(
+            "the log does not fit in memory, and " + failure.getMessage(), failure);
+      }
+    }
+    replay.entries().clear();
   }
 }

@@ -7,7 +7,10 @@ enum TransferPart {
   /** The copy starts again from nothing. */
   EMPTY,
 
-  /** Frames of a segment. The copy starts again from that segment, once all of it is there. */
+  /**
+   * A position in a segment and the frames from there on, and at its end how many segments follow.
+   * The copy starts again from these segments, once all are there.
+   */
   SEGMENT,
 
   /** Records of the log. */

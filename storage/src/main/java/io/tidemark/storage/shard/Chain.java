@@ -9,14 +9,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The epochs that a copy can read: its pins, its horizon, and all from there to the head. */
 final class Chain {
+  private static final int RECENT_EPOCHS = 32;
+
   private final ConcurrentSkipListMap<Long, Epoch> epochs = new ConcurrentSkipListMap<>();
+
+  /** Spares readers the search. An entry may be stale or missing. */
+  private final @Nullable Epoch[] recent = new Epoch[RECENT_EPOCHS];
+
   private volatile Epoch head;
   private Epoch horizon;
 
-  /** Starts at the last of the stamps, pinned at the others. Their marks count from one. */
+  /** Starts at the last of the stamps, pinned at the others. Each sees a version above zero. */
   Chain(List<Stamp> stamps) {
     for (Stamp stamp : stamps) {
-      epochs.put(stamp.epoch(), new Epoch(stamp, epochs.size() + 1L, List.of()));
+      epochs.put(stamp.epoch(), new Epoch(stamp, epochs.size() + 2L, 0, List.of()));
     }
     horizon = requireNonNull(epochs.lastEntry()).getValue();
     head = horizon;
@@ -30,13 +36,20 @@ final class Chain {
 
   /** Safe from any thread. */
   @Nullable Epoch find(Stamp stamp) {
-    Epoch latest = head;
-    Epoch epoch = latest.number() == stamp.epoch() ? latest : epochs.get(stamp.epoch());
+    Epoch guess = recent[Math.floorMod(stamp.epoch(), RECENT_EPOCHS)];
+    Epoch epoch =
+        guess != null && guess.number() == stamp.epoch() && !guess.gone
+            ? guess
+            : epochs.get(stamp.epoch());
     return epoch != null && epoch.stamp.equals(stamp) ? epoch : null;
   }
 
   Epoch horizon() {
     return horizon;
+  }
+
+  Epoch oldest() {
+    return requireNonNull(epochs.firstEntry()).getValue();
   }
 
   /** Returns the pins below the horizon, oldest first. */
@@ -51,6 +64,7 @@ final class Chain {
 
   void append(Epoch epoch) {
     epochs.put(epoch.number(), epoch);
+    recent[Math.floorMod(epoch.number(), RECENT_EPOCHS)] = epoch;
     head = epoch;
   }
 

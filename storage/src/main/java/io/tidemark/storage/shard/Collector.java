@@ -2,7 +2,6 @@ package io.tidemark.storage.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.storage.table.Key;
 import io.tidemark.storage.table.Row;
 import io.tidemark.storage.table.RowMap;
 import java.util.List;
@@ -53,13 +52,13 @@ final class Collector {
     boolean shrunk = false;
     for (Table table : tables.all()) {
       if (table.rows.isSparse()) {
-        repackRows(table);
+        tables.keepRows(table, _ -> true);
       }
       History history = table.history;
       if (history != null && history.isStale(pins)) {
-        History kept = new History(tables.memory, table.id, 0);
+        History kept = new History(tables.memory, table.id);
         history.copyTo(kept, pins);
-        replaceHistory(table, kept);
+        tables.replaceHistory(table, kept);
         shrunk = true;
       }
     }
@@ -82,14 +81,19 @@ final class Collector {
       return;
     }
     if (newestPin != null) {
-      keepForPins(table, tables.undo.olderThan(newestPin.mark, run, false), newestPin);
+      // What the segments hold need not be kept, but the tombstones that hide it must be.
+      long[] seen =
+          tables.undo.versionsIn(run, tables.diskMark, newestPin.mark, tables.isSpilled());
+      keepForPins(table, seen, newestPin);
     }
     RowMap rows = table.rows;
     tables.edit(
         rows,
         run.deletions(),
         (slot, key, position) -> {
-          if (slot >= 0 && Row.version(rows.row(slot)) == position) {
+          if (slot >= 0
+              && Row.version(rows.row(slot)) == position
+              && !tables.keepsTombstone(table, key, position)) {
             rows.remove(slot, key);
           }
         });
@@ -100,7 +104,7 @@ final class Collector {
       return;
     }
     if (table.history == null) {
-      tables.excludingReaders(() -> table.history = new History(tables.memory, table.id, 0));
+      tables.replaceHistory(table, new History(tables.memory, table.id));
     }
     History history = requireNonNull(table.history);
     tables.edit(
@@ -110,28 +114,12 @@ final class Collector {
             history.addCopy(slot, key, tables.undo.entry(position), position, newestPin));
   }
 
-  private void repackRows(Table table) {
-    RowMap sparse = table.rows;
-    RowMap packed = new RowMap(tables.memory, table.id, sparse.size());
-    Key key = packed.newKey();
-    sparse.forEach(
-        row -> Row.copy(row, packed.add(packed.seek(key.setFrom(row)), key, Row.bytes(row))));
-    tables.excludingReaders(() -> table.rows = packed);
-    sparse.free();
-  }
-
   private void dropUnseenHistories() {
     List<Epoch> pins = chain.pins();
     for (Table table : tables.all()) {
       if (table.history != null && !table.history.isSeenBy(pins)) {
-        replaceHistory(table, null);
+        tables.replaceHistory(table, null);
       }
     }
-  }
-
-  private void replaceHistory(Table table, @Nullable History next) {
-    History old = requireNonNull(table.history);
-    tables.excludingReaders(() -> table.history = next);
-    old.rows.free();
   }
 }

@@ -13,6 +13,9 @@ public final class Epoch {
   final Stamp stamp;
   final long mark;
 
+  /** How many keys this epoch and those before it have put since the copy was opened. */
+  final long changes;
+
   /** What it takes to undo this epoch. Emptied once the horizon reaches it. */
   List<UndoRun> runs;
 
@@ -25,7 +28,8 @@ public final class Epoch {
   /** Where the node's log holds this epoch's delta. It belongs to whoever writes that log. */
   public long logPosition = NOT_LOGGED;
 
-  Epoch(Stamp stamp, long mark, List<UndoRun> runs) {
+  Epoch(Stamp stamp, long mark, long changes, List<UndoRun> runs) {
+    this.changes = changes;
     this.stamp = stamp;
     this.mark = mark;
     this.runs = runs;

@@ -3,29 +3,45 @@ package io.tidemark.storage.shard;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.segment.Lookup;
+import io.tidemark.storage.segment.Stack;
 import io.tidemark.storage.table.Cursor;
 import io.tidemark.storage.table.Page;
 import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the tables as one epoch sees them. Safe from any thread. */
+/**
+ * Reads the tables as one epoch sees them. What memory knows of a key is final. Of the other keys
+ * the segments know, and they are read without a lock. Safe from any thread.
+ */
 class EpochReader implements ShardReader {
   final Tables tables;
   private final Epoch epoch;
+  private final boolean mayBlock;
 
-  EpochReader(Tables tables, Epoch epoch) {
+  EpochReader(Tables tables, Epoch epoch, boolean mayBlock) {
     this.tables = tables;
     this.epoch = epoch;
+    this.mayBlock = mayBlock;
+  }
+
+  @Override
+  public ShardReader inMemory() {
+    return new EpochReader(tables, epoch, false);
   }
 
   @Override
   public void get(TableId id, BytesVector keys, BytesVector values) {
-    values.reserve(values.size + keys.size);
+    int firstValue = values.size;
+    values.reserve(firstValue + keys.size);
     Probes probes = null;
     for (int next = 0; next < keys.size; ) {
+      Stack stack = null;
+      IntStream.Builder misses;
       long ticket = tables.beginRead(epoch);
       try {
         Table table = tables.find(id);
@@ -38,9 +54,20 @@ class EpochReader implements ShardReader {
         probes = probes != null && probes.isFor(table.rows) ? probes : new Probes(table.rows, keys);
         int from = next;
         next = probes.prepare(from);
-        read(table, probes, from, next, values);
+        misses = read(table, probes, from, next, values);
+        if (misses != null) {
+          stack = tables.stack.retain();
+        }
       } finally {
         tables.endRead(ticket);
+      }
+      if (misses != null && stack != null) {
+        try {
+          new Lookup(stack, id, epoch.number(), mayBlock)
+              .fill(keys, misses.build().toArray(), values, firstValue);
+        } finally {
+          stack.release();
+        }
       }
     }
   }
@@ -56,45 +83,77 @@ class EpochReader implements ShardReader {
     if (!id.ordered() && (range.from().length > 0 || range.to() != null)) {
       throw new InvariantViolation("a scan asked for a range of the unordered " + id);
     }
-    Scan scan = new Scan(new Cursor(range, after), epoch, tables.undo);
-    int count = 0;
-    while (count < limit && !scan.isFinished()) {
+    Scan scan = new Scan(new Cursor(range, after), epoch, tables);
+    int first = keys.size;
+    while (keys.size - first < limit && !scan.isFinished()) {
+      Stack stack;
       long ticket = tables.beginRead(epoch);
       try {
         Table table = tables.find(id);
         if (table == null) {
           break;
         }
-        count += copy(scan.next(table, limit - count), keys, values);
+        if (!needsDisk(table)) {
+          copy(scan.next(table, limit - (keys.size - first)), keys, values);
+          continue;
+        }
+        stack = tables.stack.retain();
       } finally {
         tables.endRead(ticket);
       }
+      try {
+        Cursor cursor = new Cursor(range, lastKey(keys, first, after));
+        if (new ColdScan(tables, stack, id, epoch, cursor)
+            .append(limit - (keys.size - first), mayBlock, keys, values)) {
+          break;
+        }
+      } finally {
+        stack.release();
+      }
+      scan = new Scan(new Cursor(range, lastKey(keys, first, after)), epoch, tables);
     }
-    return count;
+    return keys.size - first;
   }
 
-  private void read(Table table, Probes probes, int from, int to, BytesVector values) {
-    UndoLog undo = tables.undo;
+  private boolean needsDisk(Table table) {
+    return table.isPartial || (epoch.pinned && tables.isSpilled());
+  }
+
+  /** Appends a value for each key, and returns the keys whose values the segments must set. */
+  private IntStream.@Nullable Builder read(
+      Table table, Probes probes, int from, int to, BytesVector values) {
     History history = epoch.pinned ? table.history : null;
+    boolean needsDisk = needsDisk(table);
+    IntStream.Builder misses = null;
     for (int i = from; i < to; i++) {
       int slot = probes.seek(i);
-      long row = slot < 0 ? Row.NONE : undo.visible(probes.row(), epoch.mark);
+      long row = slot < 0 ? Row.NONE : tables.visible(probes.row(), epoch);
       if (row == Row.NONE && history != null) {
         row = history.find(probes.key(), epoch.mark);
       }
-      if (row == Row.NONE) {
-        values.addNull();
+      if (row != Row.NONE && !Row.isDeleted(row)) {
+        Row.addValue(row, values);
+      } else if (row == Row.NONE && needsDisk) {
+        misses = (misses == null ? IntStream.builder() : misses).add(i);
+        values.addWritten(0);
       } else {
+        values.addNull();
+      }
+    }
+    return misses;
+  }
+
+  private static byte @Nullable [] lastKey(BytesVector keys, int first, byte @Nullable [] after) {
+    return keys.size > first ? keys.bytes(keys.size - 1) : after;
+  }
+
+  private static void copy(Page page, BytesVector keys, BytesVector values) {
+    for (int i = 0; i < page.size(); i++) {
+      long row = page.row(i);
+      if (!Row.isDeleted(row)) {
+        Row.addKey(row, keys);
         Row.addValue(row, values);
       }
     }
-  }
-
-  private static int copy(Page page, BytesVector keys, BytesVector values) {
-    for (int i = 0; i < page.size(); i++) {
-      Row.addKey(page.row(i), keys);
-      Row.addValue(page.row(i), values);
-    }
-    return page.size();
   }
 }

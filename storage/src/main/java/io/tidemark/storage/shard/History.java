@@ -29,8 +29,8 @@ final class History {
   private long lastPin = -1;
   private long dataBytes;
 
-  History(Memory memory, TableId table, int expectedKeys) {
-    rows = new RowMap(memory, table, expectedKeys);
+  History(Memory memory, TableId table) {
+    rows = new RowMap(memory, table, 0);
   }
 
   /** Returns the version that the mark sees, given the newest of its key. */
@@ -47,7 +47,7 @@ final class History {
   }
 
   /** Hands over a key's versions, oldest first, each with the newest of the pins that sees it. */
-  static void forEachPinned(long newest, List<Epoch> pins, ObjLongConsumer<Epoch> action) {
+  private static void forEachPinned(long newest, List<Epoch> pins, ObjLongConsumer<Epoch> action) {
     long[] versions = {newest};
     int count = 1;
     for (long row = older(newest); row != Row.NONE; row = older(row)) {
@@ -77,16 +77,16 @@ final class History {
     return slot < 0 ? Row.NONE : visible(rows.row(slot), mark);
   }
 
-  /** Adds a key's newest version and returns its address. The caller fills in the value. */
-  long add(int slot, Key key, int valueLength, long version, long until, Epoch newestPin) {
-    int bytes = Row.bytes(key.length(), valueLength);
+  /** Adds a copy of a row or tombstone as its key's newest version. */
+  void addCopy(int slot, Key key, long source, long until, Epoch newestPin) {
+    int bytes = Row.bytes(source);
+
     long older = slot < 0 ? Row.NONE : rows.row(slot);
     long row =
         slot < 0
             ? rows.add(slot, key, bytes + TRAILER_BYTES)
             : rows.shadow(slot, key, bytes + TRAILER_BYTES);
-    Row.setVersion(row, version);
-    Row.setValueLength(row, valueLength);
+    Row.copy(source, row);
     Native.putLong(row + bytes, until);
     Native.putLong(row + bytes + Long.BYTES, older);
     if (newestPin.number() != lastPin) {
@@ -95,12 +95,6 @@ final class History {
     }
     lastCharge[0] += Row.dataBytes(row);
     dataBytes += Row.dataBytes(row);
-    return row;
-  }
-
-  void addCopy(int slot, Key key, long source, long until, Epoch newestPin) {
-    Row.copy(
-        source, add(slot, key, Row.valueLength(source), Row.version(source), until, newestPin));
   }
 
   long dataBytes() {
@@ -131,7 +125,7 @@ final class History {
     rows.forEach(newest -> forEachPinned(newest, pins, keep));
   }
 
-  private static long older(long row) {
+  static long older(long row) {
     return Native.getLong(row + Row.bytes(row) + Long.BYTES);
   }
 }

@@ -7,6 +7,7 @@ import io.tidemark.storage.format.Input;
 import io.tidemark.storage.format.Output;
 import io.tidemark.storage.format.Patch;
 import io.tidemark.storage.format.Words;
+import io.tidemark.storage.table.Key;
 import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.BytesVector;
@@ -19,18 +20,45 @@ import java.util.List;
  * of runs, each of one table:
  *
  * <pre>
- * table | (key | value length, or -1 to delete | patch from the key's last value)... | -1
+ * run:    table | (key | change)... | -1
+ * change: value length, or -1 to delete | patch from the key's last value
+ *     or: WHOLE | last value's length | value length | patch from nothing
  * </pre>
+ *
+ * A row that the leader had on disk is likely to be on a replica's disk too. It is sent whole,
+ * which spares the replica a read.
  */
 final class OpenEpoch extends EpochReader implements ShardWriter {
   private static final int END_OF_RUN = -1;
+  private static final int WHOLE = -2;
   private static final int USUAL_ROW_BYTES = 24;
 
+  private static final boolean SENDS_WHOLE = !Boolean.getBoolean("patches");
+
   private final Output delta = new Output();
+  private final Residency residency;
 
   OpenEpoch(Tables tables) {
-    super(tables, new Epoch(new Stamp(Long.MAX_VALUE, Long.MAX_VALUE), Long.MAX_VALUE, List.of()));
+    super(
+        tables,
+        new Epoch(new Stamp(Long.MAX_VALUE, Long.MAX_VALUE), Long.MAX_VALUE, 0, List.of()),
+        true);
+    residency = new Residency(tables);
     Frame.DELTA.begin(delta);
+  }
+
+  /** Keeps what it reads from disk, since a put of the same keys usually follows. */
+  @Override
+  public void get(TableId id, BytesVector keys, BytesVector values) {
+    if (tables.isSpilled()) {
+      synchronized (tables) {
+        Table table = tables.find(id);
+        if (table != null && table.isPartial) {
+          residency.fetch(table, keys);
+        }
+      }
+    }
+    super.get(id, keys, values);
   }
 
   @Override
@@ -43,7 +71,11 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
       if (keys.size == 0) {
         return;
       }
-      Table table = tables.findOrCreate(id, 0);
+      Table table = tables.findOrCreate(id);
+      if (table.isPartial) {
+        residency.fetch(table, keys);
+      }
+      tables.changes += keys.size;
       Probes probes = new Probes(table.rows, keys);
       int runStart = delta.size();
       int rowsStart = delta.table(id).size();
@@ -78,9 +110,13 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
     BytesVector keys = new BytesVector();
     keys.data = changes;
     while (in.hasMore()) {
-      Table table = tables.findOrCreate(in.table(), 0);
+      Table table = tables.findOrCreate(in.table());
       findKeys(in, keys);
       int runEnd = in.position();
+      if (table.isPartial) {
+        residency.fetch(table, table.awaitsLoad ? keys : patchedKeys(in, keys));
+      }
+      tables.changes += keys.size;
       Probes probes = new Probes(table.rows, keys);
       tables.change(
           table.rows,
@@ -101,8 +137,23 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
     long old = probes.row();
     int oldLength = valueLength(old);
     int length = in.smallNumber();
+    if (length == WHOLE) {
+      applyWhole(table, slot, probes.key(), old, in);
+      return;
+    }
     long row = table.change(slot, probes.key(), old, length, tables.undo);
     Patch.apply(in, Row.value(row), oldLength, length);
+  }
+
+  private void applyWhole(Table table, int slot, Key key, long old, Input in) {
+    int oldLength = in.smallNumber();
+    int length = in.smallNumber();
+    long row = table.change(slot, key, old, length, tables.undo);
+    Patch.apply(in, Row.value(row), 0, length);
+    if (old == Row.NONE && oldLength != Row.DELETED) {
+      table.liveBytes -= key.length() + oldLength;
+      table.lastBlindVersion = Row.version(row);
+    }
   }
 
   private void put(Table table, Probes probes, int index, BytesVector values) {
@@ -115,8 +166,13 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
         && (old == Row.NONE || Words.equal(Row.value(old), values.data, start, length))) {
       return;
     }
+    boolean wasCold = SENDS_WHOLE && table.isPartial && Row.version(old) < tables.diskMark;
     long row = table.change(slot, probes.key(), old, length, tables.undo);
     delta.bytes(Row.key(row), Row.keyLength(row));
+    if (wasCold) {
+      delta.number(WHOLE).number(oldLength);
+      oldLength = 0;
+    }
     Patch.write(delta.number(length), Row.value(row), oldLength, values.data, start, length);
   }
 
@@ -131,7 +187,23 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
       keys.used = in.position();
       keys.addWritten(length);
       in.seek(keys.used);
-      Patch.skip(in, in.smallNumber());
+      int valueLength = in.smallNumber();
+      if (valueLength == WHOLE) {
+        in.number();
+        valueLength = in.smallNumber();
+      }
+      Patch.skip(in, valueLength);
     }
+  }
+
+  private static BytesVector patchedKeys(Input in, BytesVector keys) {
+    BytesVector patched = new BytesVector();
+    for (int i = 0; i < keys.size; i++) {
+      in.seek(keys.starts[i] + keys.lengths[i]);
+      if (in.smallNumber() != WHOLE) {
+        patched.addFrom(keys, i);
+      }
+    }
+    return patched;
   }
 }

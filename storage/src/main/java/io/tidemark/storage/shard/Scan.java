@@ -4,20 +4,25 @@ import io.tidemark.storage.table.Cursor;
 import io.tidemark.storage.table.Page;
 import io.tidemark.storage.table.Row;
 
-/** Finds the rows of one table that an epoch sees, a page at a time. */
+/** Finds the rows and tombstones that an epoch sees of one table in memory, a page at a time. */
 final class Scan {
   private final Cursor cursor;
   private final Epoch epoch;
-  private final UndoLog undo;
+  private final Tables tables;
   private final Page newest = new Page();
   private final Page pinned = new Page();
   private final Page visible = new Page();
   private boolean finished;
 
-  Scan(Cursor cursor, Epoch epoch, UndoLog undo) {
+  /** Takes one key's row as far as the undo log knows it, and its newest in the history. */
+  interface Versions {
+    void accept(long recent, long history);
+  }
+
+  Scan(Cursor cursor, Epoch epoch, Tables tables) {
     this.cursor = cursor;
     this.epoch = epoch;
-    this.undo = undo;
+    this.tables = tables;
   }
 
   boolean isFinished() {
@@ -30,24 +35,34 @@ final class Scan {
    */
   Page next(Table table, int limit) {
     limit = Math.min(limit, Page.MAX_ROWS);
-    table.rows.collect(cursor, limit, newest);
-    undo.prefetch(newest, epoch.mark, visible);
-    visible.reset(limit);
+    collect(table, limit);
     History history = table.history;
     if (history != null && epoch.pinned) {
-      history.rows.collect(cursor, limit, pinned);
-      merge(limit);
+      merge(history, limit, this::addVisible);
     } else {
       for (int i = 0; i < newest.size(); i++) {
-        addIfPresent(undo.visible(newest.row(i), epoch.mark));
+        addIfPresent(tables.visible(newest.row(i), epoch));
       }
       finished = !cursor.advancePast(newest);
     }
     return visible;
   }
 
-  /** Merges the two pages as far as both are known. A key may be in either or in both. */
-  private void merge(int limit) {
+  /** Hands over the next page of keys that are in the rows, in the history, or in both. */
+  void nextVersions(Table table, History history, Versions action) {
+    collect(table, Page.MAX_ROWS);
+    merge(history, Page.MAX_ROWS, action);
+  }
+
+  private void collect(Table table, int limit) {
+    table.rows.collect(cursor, limit, newest);
+    tables.undo.prefetch(newest, epoch.mark, visible);
+    visible.reset(limit);
+  }
+
+  /** Merges the two pages as far as both are known. */
+  private void merge(History history, int limit, Versions action) {
+    history.rows.collect(cursor, limit, pinned);
     int i = 0;
     int j = 0;
     long last = Row.NONE;
@@ -59,18 +74,16 @@ final class Scan {
         return;
       }
       int order = i == newest.size() ? 1 : j == pinned.size() ? -1 : newest.compare(i, pinned, j);
-      long row = Row.NONE;
-      if (order <= 0) {
-        last = newest.row(i++);
-        row = undo.visible(last, epoch.mark);
-      }
-      if (order >= 0) {
-        last = pinned.row(j++);
-        row = row != Row.NONE ? row : History.visible(last, epoch.mark);
-      }
-      addIfPresent(row);
+      last = order <= 0 ? newest.row(i++) : pinned.row(j);
+      action.accept(
+          order <= 0 ? tables.visible(last, epoch) : Row.NONE,
+          order >= 0 ? pinned.row(j++) : Row.NONE);
     }
     cursor.advancePast(last);
+  }
+
+  private void addVisible(long recent, long history) {
+    addIfPresent(recent != Row.NONE ? recent : History.visible(history, epoch.mark));
   }
 
   private void addIfPresent(long row) {

@@ -2,44 +2,40 @@ package io.tidemark.storage.shard;
 
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
-import io.tidemark.storage.memory.Memory;
+import io.tidemark.storage.memory.Budget;
+import io.tidemark.storage.segment.Stack;
+import io.tidemark.storage.table.Row;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** One copy of a shard in memory. Safe from any thread. */
+/** One copy of a shard. Safe from any thread. */
 public final class ShardState {
-  /**
-   * Bytes of keys and values.
-   *
-   * @param pinnedBytes those that are kept only for pins
-   * @param collections rises whenever something stops being readable
-   */
-  public record Size(long liveBytes, long pinnedBytes, long collections) {}
+  public final Spiller spiller;
 
   final Tables tables;
   final Chain chain;
   private final OpenEpoch open;
   private final Collector collector;
-  private volatile Size size = new Size(0, 0, 0);
+  private volatile Size size = Size.NONE;
   private long collections;
   private boolean frozen;
 
   /** Makes an empty shard at {@link Stamp#ORIGIN}. */
-  public ShardState(int shard, Memory memory) {
-    this(shard, memory, List.of(Stamp.ORIGIN));
+  public ShardState(int shard, Budget budget) {
+    this(shard, budget, List.of(Stamp.ORIGIN));
   }
 
-  ShardState(int shard, Memory memory, List<Stamp> pinsAndHorizon) {
+  ShardState(int shard, Budget budget, List<Stamp> pinsAndHorizon) {
     chain = new Chain(pinsAndHorizon);
-    tables = new Tables(shard, memory, chain.horizon().mark);
+    tables = new Tables(shard, budget.memory, chain.horizon().mark);
     open = new OpenEpoch(tables);
     collector = new Collector(tables, chain);
+    spiller = new Spiller(this, budget);
   }
 
   public Epoch head() {
@@ -54,12 +50,27 @@ public final class ShardState {
     return size;
   }
 
+  /** Returns the segments, only to look at their sizes: they may be closed at any time. */
+  public Stack stack() {
+    return tables.stack;
+  }
+
+  public boolean isSpilled() {
+    return tables.isSpilled();
+  }
+
+  public void addTo(Holdings holdings) {
+    synchronized (tables) {
+      new Census(tables, chain).addTo(holdings);
+    }
+  }
+
   public ShardWriter writer() {
     return open;
   }
 
   public ShardReader reader(Epoch epoch) {
-    return new EpochReader(tables, epoch);
+    return new EpochReader(tables, epoch, true);
   }
 
   /** Returns the epochs from the horizon to the head. */
@@ -113,12 +124,12 @@ public final class ShardState {
                 .formatted(tables.shard, epoch, chain.horizon().stamp));
       }
       List<Epoch> discarded = chain.between(epoch, Long.MAX_VALUE);
-      List<UndoRun> runs = new ArrayList<>(tables.undo.takeOpenRuns());
-      for (Epoch later : discarded) {
-        chain.discard(later);
-        runs.addAll(later.runs);
-      }
-      runs.stream().filter(run -> !run.table.dropped).forEach(this::undo);
+      List<UndoRun> runs = tables.runsOf(discarded);
+      tables.undo.takeOpenRuns();
+      discarded.forEach(chain::discard);
+      runs.reversed().stream().filter(run -> !run.table.dropped).forEach(this::undo);
+      tables.changes = head().changes;
+
       open.takeDelta();
       measure();
       return !discarded.isEmpty();
@@ -148,10 +159,10 @@ public final class ShardState {
    * Keeps the horizon and the pins where they are until {@link #thaw}, so that they can be written
    * to a segment while changes go on.
    */
-  public SegmentWriter freeze() {
+  public Checkpoint freeze(Checkpoint.Reason reason) {
     synchronized (tables) {
       frozen = true;
-      return new SegmentWriter(tables, chain.pins(), chain.horizon());
+      return new Checkpoint(tables, chain, reason);
     }
   }
 
@@ -170,13 +181,7 @@ public final class ShardState {
   }
 
   void measure() {
-    long live = 0;
-    long pinned = 0;
-    for (Table table : tables.all()) {
-      live += table.liveBytes;
-      pinned += table.history == null ? 0 : table.history.dataBytes();
-    }
-    size = new Size(live, pinned, collections);
+    size = new Census(tables, chain).measure(collections);
   }
 
   private void unlessFrozen(BooleanSupplier collection) {
@@ -198,16 +203,30 @@ public final class ShardState {
   }
 
   private void advance(Stamp stamp) {
-    chain.append(new Epoch(stamp, tables.undo.end(), tables.undo.takeOpenRuns()));
+    chain.append(new Epoch(stamp, tables.undo.end(), tables.changes, tables.undo.takeOpenRuns()));
     measure();
   }
 
-  /** Restores the entries that the head sees. Each key has just one, so order does not matter. */
+  /**
+   * Restores the entries that the head sees, of which each key has just one. Newest runs go first.
+   */
   private void undo(UndoRun run) {
     UndoLog undo = tables.undo;
+    Table table = run.table;
+    table.liveBytes = run.liveBytesBefore;
     tables.edit(
-        run.table.rows,
-        undo.olderThan(head().mark, run, true),
-        (slot, key, position) -> run.table.restore(slot, key, undo.entry(position), undo.start()));
+        table.rows,
+        undo.versionsIn(run, 0, head().mark, true),
+        (slot, key, position) -> {
+          long entry = undo.entry(position);
+          long version = Row.version(entry);
+          if (Row.isDeleted(entry)
+              && version < undo.start()
+              && !tables.keepsTombstone(table, key, version)) {
+            table.rows.remove(slot, key);
+          } else {
+            table.restore(slot, key, entry);
+          }
+        });
   }
 }

@@ -20,9 +20,21 @@ final class Table {
   /** Set when its memory is freed. The undo log may still have runs that name it. */
   boolean dropped;
 
-  Table(Memory memory, TableId id, int expectedRows) {
+  /** Set while some of its rows may be only in the segments. */
+  boolean isPartial;
+
+  /** Set when it is about to be made whole, from when on no row changes without being read. */
+  boolean awaitsLoad;
+
+  /** The last change to a row that was neither in memory nor read from disk. */
+  long lastBlindVersion;
+
+  /** About how many tombstones are left for the next checkpoint to make useless. */
+  long keptTombstones;
+
+  Table(Memory memory, TableId id) {
     this.id = id;
-    this.rows = new RowMap(memory, id, expectedRows);
+    this.rows = new RowMap(memory, id, 0);
   }
 
   /**
@@ -48,23 +60,9 @@ final class Table {
     return row;
   }
 
-  /** Adds a row from a segment, and returns it for the caller to fill in the value. */
-  long load(Key key, int valueLength, long version) {
-    long row = rows.add(rows.seek(key), key, Row.bytes(key.length(), valueLength));
-    Row.setVersion(row, version);
-    Row.setValueLength(row, valueLength);
-    liveBytes += Row.dataBytes(row);
-    return row;
-  }
-
-  /** Puts back an entry of the undo log. */
-  void restore(int slot, Key key, long entry, long horizonMark) {
-    liveBytes += Row.dataBytes(entry) - Row.dataBytes(rows.row(slot));
-    if (Row.isDeleted(entry) && Row.version(entry) < horizonMark) {
-      rows.remove(slot, key);
-    } else {
-      Row.copy(entry, rows.move(slot, key, Row.bytes(entry)));
-    }
+  /** Puts back an entry of the undo log. The caller puts back the count of live bytes. */
+  void restore(int slot, Key key, long entry) {
+    Row.copy(entry, rows.move(slot, key, Row.bytes(entry)));
   }
 
   void free() {

@@ -4,6 +4,7 @@ import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.memory.Memory;
+import io.tidemark.storage.segment.Stack;
 import io.tidemark.storage.table.Key;
 import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
@@ -14,6 +15,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +34,19 @@ final class Tables {
   final int shard;
   final Memory memory;
   final UndoLog undo;
+
+  /** Changed only while readers are excluded, as is {@link #diskMark}. */
+  volatile Stack stack = Stack.EMPTY;
+
+  /**
+   * The segments hold all versions below this one. It is zero while memory does not rely on them.
+   */
+  volatile long diskMark;
+
+  /** How many keys have been put since the copy was opened, and how many by the newest segment. */
+  long changes;
+
+  long changesOnDisk;
 
   private final StampedLock lock = new StampedLock();
   private final Map<TableId, Table> byId = new LinkedHashMap<>();
@@ -72,12 +89,12 @@ final class Tables {
     return byId.get(id);
   }
 
-  Table findOrCreate(TableId id, int expectedRows) {
+  Table findOrCreate(TableId id) {
     Table found = byId.get(id);
     if (found != null) {
       return found;
     }
-    Table created = new Table(memory, id, expectedRows);
+    Table created = new Table(memory, id);
     excludingReaders(() -> byId.put(id, created));
     return created;
   }
@@ -124,6 +141,67 @@ final class Tables {
         });
   }
 
+  boolean isSpilled() {
+    return diskMark > 0;
+  }
+
+  /**
+   * Returns the row or tombstone that an epoch sees, given its key's newest, or none if the history
+   * and the segments must be asked. A tombstone of version zero says only that the key was not in
+   * memory. A clean one may be the answer to a later look at the disk, which tells a pin nothing.
+   */
+  long visible(long newest, Epoch epoch) {
+    long row = undo.visible(newest, epoch.mark);
+    if (row == Row.NONE || !Row.isDeleted(row)) {
+      return row;
+    }
+    long version = Row.version(row);
+    return version == 0 || (epoch.pinned && version < diskMark) ? Row.NONE : row;
+  }
+
+  /** Returns the runs of these epochs and of the open one, oldest first. */
+  List<UndoRun> runsOf(List<Epoch> epochs) {
+    return Stream.concat(
+            epochs.stream().flatMap(epoch -> epoch.runs.stream()), undo.openRuns().stream())
+        .toList();
+  }
+
+  /** Tells whether a tombstone that all recent epochs see must stay, to hide a row on disk. */
+  boolean keepsTombstone(Table table, Key key, long version) {
+    boolean keeps = isSpilled() && version >= diskMark && stack.mayHold(table.id, key);
+    table.keptTombstones += keeps ? 1 : 0;
+    return keeps;
+  }
+
+  /** Replaces a table's rows with a packed copy of some. Readers pause only for the swap. */
+  void keepRows(Table table, LongPredicate isKept) {
+    RowMap old = table.rows;
+    LongStream.Builder kept = LongStream.builder();
+    old.forEach(row -> {
+      if (isKept.test(row)) {
+        kept.add(row);
+      }
+    });
+    long[] rows = kept.build().toArray();
+    RowMap packed = new RowMap(memory, table.id, rows.length);
+    Key key = packed.newKey();
+    for (long row : rows) {
+      Row.copy(row, packed.add(packed.seek(key.setFrom(row)), key, Row.bytes(row)));
+    }
+    excludingReaders(() -> table.rows = packed);
+    old.free();
+  }
+
+  void replaceHistory(Table table, @Nullable History next) {
+    History old = table.history;
+    if (old != next) {
+      excludingReaders(() -> table.history = next);
+    }
+    if (old != null) {
+      old.rows.free();
+    }
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -139,6 +217,9 @@ final class Tables {
       excludingReaders(() -> closed = true);
       all().forEach(this::drop);
       undo.free();
+      stack.release();
+      stack = Stack.EMPTY;
+      diskMark = 0;
     }
   }
 

@@ -51,7 +51,7 @@ final class UndoLog {
     return tape.address(position);
   }
 
-  /** Returns the row as the mark sees it, or none if it is deleted or no longer in this log. */
+  /** Returns the row or tombstone that the mark sees, or none if it is no longer in this log. */
   long visible(long row, long mark) {
     for (long version = Row.version(row); version >= mark; version = Row.version(row)) {
       if (version < start) {
@@ -59,7 +59,7 @@ final class UndoLog {
       }
       row = entry(version);
     }
-    return Row.isDeleted(row) ? Row.NONE : row;
+    return row;
   }
 
   /** Fetches the entries that {@link #visible} will first need for these rows, all at once. */
@@ -74,14 +74,17 @@ final class UndoLog {
     older.prefetch();
   }
 
-  /** Returns the positions of the run's entries that are versions from before the mark. */
-  long[] olderThan(long mark, UndoRun run, boolean withTombstones) {
+  /** Returns the positions of the run's entries with versions from one up to before a mark. */
+  long[] versionsIn(UndoRun run, long first, long mark, boolean withTombstones) {
+
     long[] positions = new long[(int) ((run.end - run.start) / Row.HEADER_BYTES)];
     int count = 0;
     for (long position = run.start; position < run.end; ) {
       long entry = entry(position);
       positions[count] = position;
-      count += Row.version(entry) < mark && (withTombstones || !Row.isDeleted(entry)) ? 1 : 0;
+      long version = Row.version(entry);
+      count +=
+          version >= first && version < mark && (withTombstones || !Row.isDeleted(entry)) ? 1 : 0;
       position += Row.bytes(entry);
     }
     return Arrays.copyOf(positions, count);
@@ -101,6 +104,14 @@ final class UndoLog {
     openRuns = new ArrayList<>();
     lastRun = null;
     return runs;
+  }
+
+  List<UndoRun> openRuns() {
+    return openRuns;
+  }
+
+  long heldBytes() {
+    return tape.heldBytes();
   }
 
   boolean hasOpenRuns() {

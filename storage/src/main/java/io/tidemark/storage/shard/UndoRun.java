@@ -9,6 +9,7 @@ final class UndoRun {
   final Table table;
   final long start;
   long end;
+  final long liveBytesBefore;
 
   private long[] deletions = NONE;
   private int deletionCount;
@@ -17,6 +18,7 @@ final class UndoRun {
     this.table = table;
     this.start = start;
     this.end = start;
+    this.liveBytesBefore = table.liveBytes;
   }
 
   void addDeletion(long position) {

@@ -3,6 +3,7 @@ package io.tidemark.storage.table;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.format.Words;
 import io.tidemark.storage.memory.Native;
+import io.tidemark.types.BytesVector;
 import java.util.Arrays;
 
 /** A key on the heap, with its hash in one table. One object serves a whole batch of keys. */
@@ -20,6 +21,11 @@ public final class Key {
 
   Key(long seed) {
     this.seed = seed;
+  }
+
+  /** Returns an empty key that is hashed for the table. */
+  public static Key of(TableId table) {
+    return new Key(seedOf(table));
   }
 
   /**
@@ -52,6 +58,30 @@ public final class Key {
 
   public Key set(byte[] data) {
     return set(data, 0, data.length);
+  }
+
+  public Key set(BytesVector keys, int index) {
+    return set(keys.data, keys.starts[index], keys.lengths[index]);
+  }
+
+  public int hash() {
+    return hash;
+  }
+
+  /** Returns a number that sorts as scans do. Keys with the same number go by their bytes. */
+  public long scanOrder(boolean ordered) {
+    return ordered ? sortWord(0) : hash;
+  }
+
+  public int compareTo(Key other) {
+    return Arrays.compareUnsigned(
+        data, offset, offset + length, other.data, other.offset, other.offset + other.length);
+  }
+
+  public boolean matches(byte[] other, int at, int otherLength) {
+    return otherLength == length
+        && (length == 0 || Words.read(other, at, length) == Words.read(data, offset, length))
+        && Arrays.equals(data, offset, offset + length, other, at, at + length);
   }
 
   public int length() {
@@ -101,13 +131,13 @@ public final class Key {
   }
 
   /** Returns one of the key's words as a number that sorts as the word's bytes do. */
-  long sortWord(int index) {
+  public long sortWord(int index) {
     int at = index * Long.BYTES;
     long word = at < length ? Words.read(data, offset + at, length - at) : 0;
     return Long.reverseBytes(word) ^ Long.MIN_VALUE;
   }
 
-  byte[] bytes() {
+  public byte[] bytes() {
     return Arrays.copyOfRange(data, offset, offset + length);
   }
 

@@ -96,6 +96,10 @@ final class KeyIndex {
     }
   }
 
+  long bytes() {
+    return (long) bounds.size() * LEAF_BYTES;
+  }
+
   void free() {
     for (int branch = 0; branch < bounds.size(); branch++) {
       memory.free(leaf(branch), LEAF_BYTES);

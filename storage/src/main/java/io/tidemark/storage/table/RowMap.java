@@ -5,6 +5,8 @@ import io.tidemark.storage.TableId;
 import io.tidemark.storage.memory.Memory;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,19 @@ public final class RowMap {
 
   public int size() {
     return index.size();
+  }
+
+  /** Returns the memory that it holds. */
+  public long bytes() {
+    return heap.heldBytes() + index.bytes() + (order == null ? 0 : order.bytes());
+  }
+
+  /** Returns up to this many rows, chosen by their hashes. */
+  public LongStream sample(int count) {
+    Page page = new Page();
+    page.reset(count);
+    page.fill(index, 0, heap);
+    return IntStream.range(0, page.size()).mapToLong(page::row);
   }
 
   /** Returns the key's slot, or a negative number to pass to {@link #add}. */

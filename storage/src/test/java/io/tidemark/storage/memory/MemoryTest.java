@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class MemoryTest {
   @Test
   void blocksNeverOverlapAndAllMemoryComesBack() {
-    Memory memory = new Memory();
+    Memory memory = new Memory(Long.MAX_VALUE);
     Random random = new Random(1);
     NavigableMap<Long, Long> sizes = new TreeMap<>();
     for (int step = 0; step < 20_000; step++) {

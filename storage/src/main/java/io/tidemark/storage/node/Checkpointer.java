@@ -1,0 +1,115 @@
+package io.tidemark.storage.node;
+
+import io.tidemark.runtime.Disk;
+import io.tidemark.storage.EpochGone;
+import io.tidemark.storage.StorageFailure;
+import io.tidemark.storage.file.Base;
+import io.tidemark.storage.file.FileKind;
+import io.tidemark.storage.segment.Segment;
+import io.tidemark.storage.segment.Stack;
+import io.tidemark.storage.shard.Checkpoint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Gives copies new segments. A segment serves reads as soon as it is written, and becomes durable
+ * later with others, so that freeing memory never waits for an fsync. Safe from any thread.
+ */
+final class Checkpointer {
+  private record Unsaved(Base base, Stack stack) {}
+
+  private final NodeFiles files;
+  private final AtomicLong writtenBytes = new AtomicLong();
+  private final List<Unsaved> unsaved = new ArrayList<>();
+
+  Checkpointer(NodeFiles files) {
+    this.files = files;
+  }
+
+  long writtenBytes() {
+    return writtenBytes.get();
+  }
+
+  /**
+   * Writes a checkpoint of a copy that the caller has claimed, unless the store has failed.
+   *
+   * @param whileFrozen runs before the log position is chosen from which a restart goes on
+   */
+  void write(Copy copy, Checkpoint.Reason reason, Runnable whileFrozen) {
+    files.attempt(() -> {
+      long id = files.manifest.newId();
+      try (Checkpoint checkpoint = copy.state.freeze(reason)) {
+        if (checkpoint.isWhole()) {
+          copy.needsRewrite = false;
+          copy.rewrittenAtCollections = copy.state.size().collections();
+        }
+        whileFrozen.run();
+        Copy.Logged tail = copy.tail();
+        Stack stack = install(copy, checkpoint, id);
+        copy.neededFrom = tail.position();
+        synchronized (unsaved) {
+          unsaved.add(
+              new Unsaved(
+                  new Base(copy.shard, copy.id, stack.ids(), tail.stamp(), tail.position()),
+                  stack));
+        }
+      } catch (EpochGone _) {
+        files.folder.delete(FileKind.SEGMENT.fileName(id));
+      } catch (StorageFailure e) {
+        files.fail(e);
+      } finally {
+        copy.state.thaw();
+      }
+    });
+  }
+
+  /** Makes the checkpoints so far durable, and deletes the files that they replace. */
+  synchronized void save() {
+    List<Unsaved> batch = takeUnsaved();
+    try {
+      if (!batch.isEmpty()) {
+        files.attempt(() -> save(batch));
+      }
+    } finally {
+      batch.forEach(entry -> entry.stack().release());
+    }
+  }
+
+  /** Lets go of what was never saved, once the files are closed. */
+  void close() {
+    takeUnsaved().forEach(entry -> entry.stack().release());
+  }
+
+  /** A segment that has already been merged into another is deleted without ever being synced. */
+  private void save(List<Unsaved> batch) {
+    Map<Long, Stack> latest = new TreeMap<>();
+    batch.forEach(entry -> latest.put(entry.base().copy(), entry.stack()));
+    latest.values().forEach(stack -> stack.segments().forEach(Segment::sync));
+    files.manifest.advance(batch.stream().map(Unsaved::base).toList());
+    files.manifest.save();
+  }
+
+  private List<Unsaved> takeUnsaved() {
+    synchronized (unsaved) {
+      List<Unsaved> taken = List.copyOf(unsaved);
+      unsaved.clear();
+      return taken;
+    }
+  }
+
+  private Stack install(Copy copy, Checkpoint checkpoint, long id) {
+    try (Disk.File file = files.folder.create(FileKind.SEGMENT.fileName(id))) {
+      checkpoint.writeTo(file);
+      writtenBytes.addAndGet(file.size());
+      Segment segment = files.openSegment(id, false);
+      try {
+        return copy.state.spiller.install(checkpoint, segment);
+      } finally {
+        segment.release();
+      }
+    }
+  }
+}

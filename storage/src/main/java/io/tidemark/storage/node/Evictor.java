@@ -1,0 +1,133 @@
+package io.tidemark.storage.node;
+
+import io.tidemark.runtime.Loop;
+import io.tidemark.storage.StorageFailure;
+import io.tidemark.storage.memory.Budget;
+import io.tidemark.storage.shard.Checkpoint;
+import io.tidemark.storage.shard.Size;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps memory within the budget. Pinned versions go to disk first, and then the copies that are
+ * largest lose the rows that were changed longest ago. Safe from any thread.
+ */
+final class Evictor {
+  /** Less than this share of the rows' memory is not worth a checkpoint. */
+  private static final int ROW_BYTES_PER_USEFUL_BYTE = 8;
+
+  private static final int ROW_BYTES_PER_PINNED_BYTE = 32;
+
+  /** A copy is cut to this share of the average, and then grows as far past the average. */
+  private static final double KEPT_SHARE = Double.parseDouble(System.getProperty("kept", "0.5"));
+
+  private final Budget budget;
+  private final NodeFiles files;
+  private final Checkpointer checkpointer;
+  private final Supplier<List<Copy>> copies;
+  private final Loop loop;
+  private final AtomicBoolean isScheduled = new AtomicBoolean();
+
+  Evictor(
+      Budget budget,
+      NodeFiles files,
+      Checkpointer checkpointer,
+      Supplier<List<Copy>> copies,
+      Loop loop) {
+    this.budget = budget;
+    this.files = files;
+    this.checkpointer = checkpointer;
+    this.copies = copies;
+    this.loop = loop;
+  }
+
+  /** Starts eviction if it is due, and helps with it if it is behind. The caller holds no lock. */
+  void keepUp() {
+    if (budget.needsEviction()) {
+      wake();
+      if (budget.needsEvictionNow()) {
+        evictOne();
+      }
+    }
+  }
+
+  /** Brings evicted tables back, as far as there is plenty of room for them. */
+  void reload() {
+    for (Copy copy : copies.get()) {
+      if (copy.state.size().hasPartialTables() && budget.hasRoomToReload(0)) {
+        try {
+          copy.ifUnclaimed(() -> files.attempt(copy.state.spiller::reload));
+        } catch (StorageFailure e) {
+          files.fail(e);
+        }
+      }
+    }
+  }
+
+  private void wake() {
+    if (!isScheduled.get() && isScheduled.compareAndSet(false, true)) {
+      loop.execute(() -> {
+        isScheduled.set(false);
+        if (budget.needsEviction() && evictOne()) {
+          wake();
+        }
+      });
+    }
+  }
+
+  /** Tells whether there was anything to do. */
+  private boolean evictOne() {
+    List<Copy> all = copies.get();
+    long rowMemory = all.stream().mapToLong(copy -> copy.state.size().rowMemory()).sum();
+    long pinnedMemory = all.stream().mapToLong(copy -> copy.state.size().pinnedMemory()).sum();
+    boolean pinsFirst = pinnedMemory > rowMemory / ROW_BYTES_PER_PINNED_BYTE;
+    Copy victim = best(all, pinsFirst ? copy -> copy.state.size().pinnedMemory() : Evictor::gain);
+    if (victim == null || files.failure() != null) {
+      return false;
+    }
+    victim.ifUnclaimed(() -> {
+      checkpointer.write(victim, Checkpoint.Reason.SPILL, () -> {});
+      if (!pinsFirst) {
+        evictRows(victim, (long) (KEPT_SHARE * rowMemory / all.size()));
+      }
+    });
+    return true;
+  }
+
+  private static void evictRows(Copy copy, long keptBytes) {
+    Size before = copy.state.size();
+    copy.state.spiller.evict(keptBytes);
+    Size after = copy.state.size();
+    boolean wasUseful =
+        before.rowMemory() - after.rowMemory() > before.rowMemory() / ROW_BYTES_PER_USEFUL_BYTE;
+    copy.afterUselessEviction = wasUseful ? null : after;
+  }
+
+  private static @Nullable Copy best(List<Copy> all, ToLongFunction<Copy> score) {
+    Copy best = null;
+    long bestScore = 0;
+    for (Copy copy : all) {
+      long candidate = copy.isClaimed() ? 0 : score.applyAsLong(copy);
+      if (candidate > bestScore) {
+        best = copy;
+        bestScore = candidate;
+      }
+    }
+    return best;
+  }
+
+  /** A few keys that change often make the estimate too low, so each copy is worth one try. */
+  private static long gain(Copy copy) {
+    Size size = copy.state.size();
+    Size useless = copy.afterUselessEviction;
+    long least = size.rowMemory() / ROW_BYTES_PER_USEFUL_BYTE;
+    boolean isWorthTrying =
+        useless == null
+            || size.rowMemory() > 2 * useless.rowMemory()
+            || (size.collections() != useless.collections() && size.evictableMemory() > 2 * least);
+    return isWorthTrying ? size.evictableMemory() + least : 0;
+  }
+}

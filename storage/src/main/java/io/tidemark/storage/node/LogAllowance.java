@@ -1,0 +1,71 @@
+package io.tidemark.storage.node;
+
+import io.tidemark.runtime.Clock;
+import io.tidemark.storage.shard.Size;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** How large the log may grow before copies get checkpoints. It belongs to the compactor's loop. */
+final class LogAllowance {
+  /** Each step up saves much rewriting: the log gets all the room that the segments leave. */
+  private static final int FILE_BYTES_PER_LIVE_BYTE = 2;
+
+  /** The segments of a spilled copy grow and shrink, and this is what they always leave. */
+  private static final double LEAST_SHARE_OF_LIVE = 0.4;
+
+  /** While the disk has room, a copy is written no more often than this, however small it is. */
+  private static final long BURST_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private static final int FREE_BYTES_PER_BURST_BYTE = 8;
+
+  private record Sample(long nanos, long loggedBytes) {}
+
+  private final Limits limits;
+  private final Clock clock;
+  private final Deque<Sample> samples = new ArrayDeque<>();
+
+  LogAllowance(Limits limits, Clock clock) {
+    this.limits = limits;
+    this.clock = clock;
+  }
+
+  long least() {
+    return limits.minLogBytes();
+  }
+
+  long bytes(List<Copy> copies, long loggedBytes, long freeDiskBytes) {
+    long burst =
+        Math.min(
+            recentBytes(loggedBytes),
+            Math.min(limits.burstLogBytes(), freeDiskBytes / FREE_BYTES_PER_BURST_BYTE));
+    // A restart replays the log, and with more of it than memory would spill all over again.
+    return Math.max(Math.max(least(), burst), Math.min(roomBeside(copies), limits.memoryBytes()));
+  }
+
+  private static long roomBeside(List<Copy> copies) {
+    long live = 0;
+    long room = 0;
+    for (Copy copy : copies) {
+      Size size = copy.state.size();
+      live += size.liveBytes();
+      if (!copy.state.isSpilled()) {
+        long data = size.liveBytes() + size.pinnedBytes();
+        long limit = FILE_BYTES_PER_LIVE_BYTE * size.liveBytes() + size.pinnedBytes();
+        room += limit - Math.max(data, copy.state.stack().fileBytes());
+      }
+    }
+    // An eighth is left for the files that are waiting to be deleted.
+    return Math.max((long) (LEAST_SHARE_OF_LIVE * live), room - room / 8);
+  }
+
+  private long recentBytes(long loggedBytes) {
+    long now = clock.nanos();
+    samples.addLast(new Sample(now, loggedBytes));
+    while (now - samples.getFirst().nanos() > BURST_NANOS) {
+      samples.removeFirst();
+    }
+    return loggedBytes - samples.getFirst().loggedBytes();
+  }
+}

@@ -1,0 +1,81 @@
+package io.tidemark.storage.segment;
+
+import io.tidemark.storage.NotInMemory;
+import io.tidemark.storage.StorageFailure;
+import io.tidemark.storage.format.Frame;
+import io.tidemark.storage.format.Input;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and checks the blocks in a stretch of a segment, further ahead the longer it goes on. */
+final class BlockReader implements Records.Blocks {
+  static final int MAX_READ_BYTES = 128 << 10;
+
+  private final Segment segment;
+  private final boolean mayBlock;
+  private byte[] window = {};
+  private long windowStart;
+  private long windowEnd;
+  private long readBytes;
+  private long position;
+  private long end;
+  private long blockStart;
+
+  BlockReader(Segment segment, boolean mayBlock) {
+    this.segment = segment;
+    this.mayBlock = mayBlock;
+  }
+
+  /** Goes to a block, from which the first read will take this many bytes. */
+  BlockReader seek(long start, long end, long firstReadBytes) {
+    this.position = start;
+    this.end = end;
+    this.readBytes = Math.min(firstReadBytes, MAX_READ_BYTES);
+    return this;
+  }
+
+  /** Returns where the last block starts. */
+  long blockStart() {
+    return blockStart;
+  }
+
+  @Override
+  public @Nullable Input next() {
+    if (position == end) {
+      return null;
+    }
+    if (!mayBlock) {
+      throw NotInMemory.INSTANCE;
+    }
+    try {
+      fetch(Frame.HEADER_BYTES);
+      int length = Frame.length(window, (int) (position - windowStart));
+      fetch(length);
+      int offset = (int) (position - windowStart);
+      Input block = Frame.BLOCK.open(window, offset, offset + length);
+      if (block.number() != position) {
+        throw new StorageFailure("a block is out of place", null);
+      }
+      blockStart = position;
+      position += length;
+      return block;
+    } catch (StorageFailure | UncheckedIOException e) {
+      throw segment.failure(position, e);
+    }
+  }
+
+  private void fetch(int length) {
+    if (length < Frame.HEADER_BYTES || length > end - position) {
+      throw new StorageFailure("a block has an impossible length", null);
+    }
+    if (position < windowStart || position + length > windowEnd) {
+      int bytes = (int) Math.min(Math.max(length, readBytes), end - position);
+      window = bytes <= window.length ? window : new byte[bytes + bytes / 16];
+      segment.file.read(position, ByteBuffer.wrap(window, 0, bytes));
+      windowStart = position;
+      windowEnd = position + bytes;
+      readBytes = Math.min(4 * readBytes, MAX_READ_BYTES);
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.tidemark.storage.segment;
+
+import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Frame;
+import io.tidemark.storage.format.FrameFile;
+import io.tidemark.storage.format.Input;
+import io.tidemark.storage.format.Output;
+import io.tidemark.types.Stamp;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/**
+ * What a segment holds. A segment is blocks of records, table by table, then its directory, and
+ * then a trailer of fixed size that says where the directory starts.
+ *
+ * @param after the horizon of the next older segment, or {@link #NOTHING_OLDER}. This one holds
+ *     what has changed since.
+ * @param stamps the copy's pins, and last its horizon
+ * @param parts one for each table that the copy had, with records or not
+ */
+public record Directory(int shard, long after, List<Stamp> stamps, Map<TableId, Part> parts) {
+  public static final long NOTHING_OLDER = -1;
+
+  private static final int TRAILER_BYTES = Frame.HEADER_BYTES + Long.BYTES;
+
+  /**
+   * One table's blocks.
+   *
+   * @param dataBytes the keys and values of all its versions
+   * @param pinnedBytes those that only pins see
+   * @param liveBytes the table's keys and values at the horizon, in this segment or older ones
+   */
+  public record Part(
+      long start, long end, long keys, long dataBytes, long pinnedBytes, long liveBytes) {
+    public long fileBytes() {
+      return end - start;
+    }
+  }
+
+  public Stamp horizon() {
+    return stamps.getLast();
+  }
+
+  public List<Stamp> pins() {
+    return stamps.subList(0, stamps.size() - 1);
+  }
+
+  public long sum(ToLongFunction<Part> measure) {
+    long sum = 0;
+    for (Part part : parts.values()) {
+      sum += measure.applyAsLong(part);
+    }
+    return sum;
+  }
+
+  void writeTo(Output out, long position) {
+    int start = Frame.DIRECTORY.begin(out);
+    out.number(shard).number(after).number(stamps.size());
+    stamps.forEach(out::stamp);
+    parts.forEach((table, part) -> {
+      out.table(table).number(part.start).number(part.end).number(part.keys);
+      out.number(part.dataBytes).number(part.pinnedBytes).number(part.liveBytes);
+    });
+    Frame.end(out, start);
+    int trailer = Frame.TRAILER.begin(out);
+    Frame.end(out.word(position), trailer);
+  }
+
+  static Directory read(FrameFile file) {
+    long position = Frame.TRAILER.open(file.readAt(file.size() - TRAILER_BYTES)).word();
+    Input in = Frame.DIRECTORY.open(file.readAt(position));
+    int shard = in.smallNumber();
+    long after = in.number();
+    List<Stamp> stamps = new ArrayList<>();
+    for (int left = in.smallNumber(); left > 0; left--) {
+      stamps.add(in.stamp());
+    }
+    Map<TableId, Part> parts = new LinkedHashMap<>();
+    while (in.hasMore()) {
+      parts.put(
+          in.table(),
+          new Part(in.number(), in.number(), in.number(), in.number(), in.number(), in.number()));
+    }
+    return new Directory(shard, after, stamps, parts);
+  }
+}

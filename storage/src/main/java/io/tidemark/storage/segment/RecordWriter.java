@@ -1,0 +1,133 @@
+package io.tidemark.storage.segment;
+
+import io.tidemark.storage.format.Output;
+import io.tidemark.storage.table.Row;
+import io.tidemark.types.Stamp;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Writes records: keys, each with those of its versions that certain epochs see, newest first.
+ *
+ * <pre>
+ * record:  key | (DATED | first epoch that sees it | version)... | version, or OLDER
+ * version: value length, or -1 if deleted | value
+ * </pre>
+ *
+ * The version without a date is for all the segment's remaining epochs. {@code OLDER} sends them to
+ * the older segments.
+ */
+public final class RecordWriter {
+  static final int DATED = -2;
+  static final int OLDER = -3;
+
+  private final Output out;
+  private final long[] epochs;
+  private final boolean isOldest;
+  private final Runnable afterRecord;
+
+  long keys;
+  long dataBytes;
+  long pinnedBytes;
+
+  private int start;
+  private int keyLength;
+
+  /** Where the record ends without the deletions that hide nothing. */
+  private int usefulEnd;
+
+  /** How many of the epochs have yet to get a version of this key. */
+  private int unserved;
+
+  /** Serves those of the stamps that are later than {@code after}. */
+  public RecordWriter(Output out, long after, List<Stamp> stamps, Runnable afterRecord) {
+    this.out = out;
+    this.epochs = stamps.stream().mapToLong(Stamp::epoch).filter(epoch -> epoch > after).toArray();
+    this.isOldest = after == Directory.NOTHING_OLDER;
+    this.afterRecord = afterRecord;
+  }
+
+  /** Starts a record with a row's key. */
+  public void begin(long row) {
+    reset(Row.keyLength(row));
+    out.bytes(Row.key(row), keyLength);
+  }
+
+  /** Writes a whole record that all epochs see as this row. */
+  public void write(long row) {
+    begin(row);
+    add(0, row);
+    end();
+  }
+
+  /** Adds a version, unless newer ones have served all the epochs from {@code since} on. */
+  public void add(long since, long row) {
+    int length = Row.valueLength(row);
+    if (length == Row.DELETED) {
+      addDeletion(since);
+    } else if (date(since, keyLength + length)) {
+      out.bytes(Row.value(row), length);
+      usefulEnd = out.size();
+    }
+  }
+
+  public void addDeletion(long since) {
+    if (date(since, 0)) {
+      out.number(Row.DELETED);
+      usefulEnd = isOldest ? usefulEnd : out.size();
+    }
+  }
+
+  public void end() {
+    if (usefulEnd == start) {
+      out.rewind(start);
+      return;
+    }
+    if (unserved > 0 || usefulEnd != out.size()) {
+      out.rewind(usefulEnd);
+      out.number(OLDER);
+    }
+    keys++;
+    afterRecord.run();
+  }
+
+  void begin(byte[] data, int at, int length) {
+    reset(length);
+    out.bytes(data, at, length);
+  }
+
+  void add(long since, byte[] data, int at, int length) {
+    if (length == Row.DELETED) {
+      addDeletion(since);
+    } else if (date(since, keyLength + length)) {
+      usefulEnd = out.bytes(data, at, length).size();
+    }
+  }
+
+  boolean wantsOlder() {
+    return unserved > 0;
+  }
+
+  private void reset(int keyLength) {
+    this.keyLength = keyLength;
+    start = out.size();
+    usefulEnd = start;
+    unserved = epochs.length;
+  }
+
+  private boolean date(long since, int bytes) {
+    if (unserved == 0 || epochs[unserved - 1] < since) {
+      return false;
+    }
+    dataBytes += bytes;
+    pinnedBytes += unserved < epochs.length ? bytes : 0;
+    if (since <= epochs[0]) {
+      unserved = 0;
+    } else {
+      int found = Arrays.binarySearch(epochs, 0, unserved, since);
+      unserved = found < 0 ? ~found : found;
+      out.number(DATED).number(since);
+    }
+    return true;
+  }
+}

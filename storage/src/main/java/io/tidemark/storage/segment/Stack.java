@@ -1,0 +1,134 @@
+package io.tidemark.storage.segment;
+
+import io.tidemark.storage.StorageFailure;
+import io.tidemark.storage.TableId;
+import io.tidemark.storage.table.Key;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * One copy's segments, newest first. Together they hold the copy at the newest one's horizon and at
+ * its pins. A stack never changes, and whoever holds it holds its segments.
+ */
+public final class Stack {
+  public static final Stack EMPTY = new Stack(List.of());
+
+  /** The newer segments may grow to this share of the live data before all are merged into one. */
+  private static final double MAX_NEWER_SHARE = 0.4;
+
+  /** The same as a share of the oldest segment, which is larger if it holds many pins. */
+  private static final double MAX_NEWER_SHARE_OF_OLDEST = 0.2;
+
+  private final List<Segment> segments;
+  private final long fileBytes;
+  private final long dataBytes;
+
+  /** Takes over the caller's hold on each segment. */
+  public Stack(List<Segment> newestFirst) {
+    segments = List.copyOf(newestFirst);
+    fileBytes = segments.stream().mapToLong(Segment::fileBytes).sum();
+    dataBytes =
+        segments.stream()
+            .mapToLong(segment -> segment.directory.sum(Directory.Part::dataBytes))
+            .sum();
+  }
+
+  public List<Segment> segments() {
+    return segments;
+  }
+
+  public List<Long> ids() {
+    return segments.stream().map(segment -> segment.id).toList();
+  }
+
+  public Directory newest() {
+    return segments.getFirst().directory;
+  }
+
+  public Directory oldest() {
+    return segments.getLast().directory;
+  }
+
+  public long fileBytes() {
+    return fileBytes;
+  }
+
+  /** Returns the bytes of the keys and values of all versions. */
+  public long dataBytes() {
+    return dataBytes;
+  }
+
+  public long sum(TableId table, ToLongFunction<Directory.Part> measure) {
+    return segments.stream()
+        .map(segment -> segment.directory.parts().get(table))
+        .filter(Objects::nonNull)
+        .mapToLong(measure)
+        .sum();
+  }
+
+  public long indexBytes(TableId table) {
+    return segments.stream()
+        .map(segment -> segment.indexOf(table))
+        .filter(Objects::nonNull)
+        .mapToLong(PartIndex::bytes)
+        .sum();
+  }
+
+  /** Tells whether any version of the key may be here, without reading the disk. */
+  public boolean mayHold(TableId table, Key key) {
+    for (Segment segment : segments) {
+      PartIndex index = segment.indexOf(table);
+      if (index != null && index.mayHold(key.hash())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns how many of the newest segments to merge into a new one. Each that stays is larger than
+   * all the newer ones together, so both their number and the rewriting grow with the logarithm.
+   */
+  public int countToMerge(long newBytes, long liveBytes) {
+    int count = 0;
+    long newer = newBytes;
+    for (int i = 0; i < segments.size(); i++) {
+      long bytes = segments.get(i).fileBytes;
+      boolean tooMuchIsHidden =
+          i == segments.size() - 1
+              && newer >= Math.max(MAX_NEWER_SHARE * liveBytes, MAX_NEWER_SHARE_OF_OLDEST * bytes);
+      count = newer >= bytes || tooMuchIsHidden ? i + 1 : count;
+      newer += bytes;
+    }
+    return count;
+  }
+
+  /** Returns a stack with one segment in place of the newest few. The caller holds it. */
+  public Stack replacing(int count, Segment merged) {
+    return new Stack(Stream.concat(Stream.of(merged), segments.stream().skip(count)).toList())
+        .retain();
+  }
+
+  /** Checks that the segments belong to the shard and follow each other. */
+  public void check(int shard) {
+    long after = Directory.NOTHING_OLDER;
+    for (Segment segment : segments.reversed()) {
+      if (segment.directory.shard() != shard || segment.directory.after() != after) {
+        throw new StorageFailure(
+            "a segment of shard %d is missing or belongs elsewhere".formatted(shard), null);
+      }
+      after = segment.directory.horizon().epoch();
+    }
+  }
+
+  public Stack retain() {
+    segments.forEach(Segment::retain);
+    return this;
+  }
+
+  public void release() {
+    segments.forEach(Segment::release);
+  }
+}

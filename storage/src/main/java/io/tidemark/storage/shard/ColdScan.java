@@ -1,0 +1,87 @@
+package io.tidemark.storage.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Input;
+import io.tidemark.storage.format.Output;
+import io.tidemark.storage.segment.Merge;
+import io.tidemark.storage.segment.RecordWriter;
+import io.tidemark.storage.segment.Records;
+import io.tidemark.storage.segment.Stack;
+import io.tidemark.storage.table.Cursor;
+import io.tidemark.storage.table.Key;
+import io.tidemark.storage.table.Page;
+import io.tidemark.types.BytesVector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Scans a table whose rows are partly in memory and partly in one stack of segments. */
+final class ColdScan {
+  private final Tables tables;
+  private final Stack stack;
+  private final TableId id;
+  private final Epoch epoch;
+  private final Cursor start;
+  private final Scan scan;
+  private final Output page = new Output();
+  private final RecordWriter records;
+  private int pageRows;
+  private boolean stackChanged;
+
+  ColdScan(Tables tables, Stack stack, TableId id, Epoch epoch, Cursor start) {
+    this.tables = tables;
+    this.stack = stack;
+    this.id = id;
+    this.epoch = epoch;
+    this.start = start;
+    this.scan = new Scan(start.copy(), epoch, tables);
+    this.records = new RecordWriter(page, epoch.number() - 1, List.of(epoch.stamp), () -> {});
+  }
+
+  /**
+   * Appends up to this many rows. Returns false if it stopped early because rows may have left
+   * memory for a newer stack, with which the caller must go on.
+   */
+  boolean append(int limit, boolean mayBlock, BytesVector keys, BytesVector values) {
+    pageRows = Math.min(limit, Page.MAX_ROWS);
+    Key from = start.firstKey(id);
+    Merge merge =
+        new Merge(id)
+            .add(new Records(this::readMemory, 0))
+            .addFrom(stack, epoch.number(), from, mayBlock);
+    boolean started = from == null;
+    for (int count = 0; count < limit && merge.next() && !stackChanged; ) {
+      Key key = merge.key();
+      if (start.endsBefore(key)) {
+        break;
+      }
+      started = started || start.admits(key, requireNonNull(from), id.ordered());
+      count += started && merge.append(epoch.number(), keys, values) ? 1 : 0;
+    }
+    return !stackChanged;
+  }
+
+  private @Nullable Input readMemory() {
+    if (scan.isFinished()) {
+      return null;
+    }
+    long ticket = tables.beginRead(epoch);
+    try {
+      Table table = tables.find(id);
+      if (table == null || tables.stack != stack) {
+        stackChanged = true;
+        return null;
+      }
+      Page rows = scan.next(table, pageRows);
+      pageRows = Math.min(2 * pageRows, Page.MAX_ROWS);
+      page.clear();
+      for (int i = 0; i < rows.size(); i++) {
+        records.write(rows.row(i));
+      }
+      return page.read();
+    } finally {
+      tables.endRead(ticket);
+    }
+  }
+}
