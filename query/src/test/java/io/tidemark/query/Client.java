@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 /** Runs SQL text as a gateway would. Parameters are text, and rows are values joined by bars. */
 final class Client {
   final FakeAccess access;
-  private final Database database;
+  final Database database;
   List<ViewError> errors = List.of();
   QueryMemory memory = QueryMemory.OF_PROCESS;
   List<SqlType> declaredTypes = List.of();

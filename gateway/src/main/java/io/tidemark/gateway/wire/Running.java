@@ -81,6 +81,11 @@ final class Running implements AutoCloseable {
             row = 0;
           }
           case Step.Wait wait -> {
+            if (wait.ready().isDone()) {
+              // It has used up a turn, as a look-up of very many rows does, and may outlast its
+              // epoch.
+              planning.holdEpoch();
+            }
             await(wait.ready());
             return Progress.BLOCKED;
           }

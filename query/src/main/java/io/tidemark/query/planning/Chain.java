@@ -3,12 +3,20 @@ package io.tidemark.query.planning;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Rels;
 import io.tidemark.query.operator.Expressions;
+import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
-/** Filters and projections of one stored relation: what can run on any part of its rows alone. */
-record Chain(Rel top, Rel.Scan scan, StoredLayout layout) {
+/**
+ * Filters and projections of one stored relation: what can run on any part of its rows alone.
+ *
+ * @param indexes other layouts of the same rows
+ */
+record Chain(Rel top, Rel.Scan scan, StoredLayout layout, List<StoredLayout> indexes) {
   /** Returns the plan as a chain, if it is one. */
   static Optional<Chain> of(Rel top, Layouts layouts) {
     Rel bottom = top;
@@ -16,8 +24,30 @@ record Chain(Rel top, Rel.Scan scan, StoredLayout layout) {
       bottom = ((Rel.Unary) bottom).input();
     }
     return bottom instanceof Rel.Scan scan
-        ? layouts.of(scan.relation()).map(layout -> new Chain(top, scan, layout))
+        ? layouts
+            .of(scan.relation())
+            .map(layout -> new Chain(top, scan, layout, layouts.ofIndexes(scan.relation())))
         : Optional.empty();
+  }
+
+  /** Returns this chain, and then the same chain over each index. */
+  Stream<Chain> variants() {
+    return Stream.concat(
+        Stream.of(this),
+        indexes.stream()
+            .map(index -> {
+              RelationId id = index.relation().id();
+              return new Chain(
+                  Rels.rescanned(top, _ -> id), new Rel.Scan(id, scan.types()), index, List.of());
+            }));
+  }
+
+  boolean readsIndex() {
+    return layout.relation() instanceof Relation.View view && view.isIndex();
+  }
+
+  String columnName(int storedColumn) {
+    return layout.relation().columns().get(storedColumn).name();
   }
 
   /** Returns the terms of the conjunction that filters the stored rows directly. */

@@ -9,6 +9,7 @@ import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -18,12 +19,17 @@ import java.util.stream.Stream;
 final class JoinPlanner {
   private final Layouts layouts;
   private final RowEstimates estimates;
+  private final Trace trace;
   private final BiFunction<Rel, BitSet, RowSource.Factory> inputs;
 
   JoinPlanner(
-      Layouts layouts, RowEstimates estimates, BiFunction<Rel, BitSet, RowSource.Factory> inputs) {
+      Layouts layouts,
+      RowEstimates estimates,
+      Trace trace,
+      BiFunction<Rel, BitSet, RowSource.Factory> inputs) {
     this.layouts = layouts;
     this.estimates = estimates;
+    this.trace = trace;
     this.inputs = inputs;
   }
 
@@ -61,23 +67,31 @@ final class JoinPlanner {
       return Optional.empty();
     }
     return Chain.of(join.right(), layouts)
-        .filter(chain -> KeyAccess.find(chain).isEmpty())
         .flatMap(chain -> KeyAccess.find(chain, join.rightKeys(), join.leftKeys()));
   }
 
   private RowSource.Factory inOrder(Rel.Join join, BitSet needed) {
+    Optional<KeyAccess> lookup = lookup(join);
+    String label =
+        "%s join (%s)"
+            .formatted(
+                lookup.isPresent() ? "Look-up" : "Hash",
+                join.kind().name().toLowerCase(Locale.ROOT));
+    return trace.operator(label, () -> inOrder(join, lookup, needed));
+  }
+
+  private RowSource.Factory inOrder(Rel.Join join, Optional<KeyAccess> lookup, BitSet needed) {
     int leftWidth = join.left().types().size();
     BitSet tested = Expressions.columns(new BitSet(), Stream.ofNullable(join.condition()));
     BitSet read = (BitSet) needed.clone();
     read.or(tested);
     BitSet rightColumns =
         Steps.with(read.get(leftWidth, leftWidth + join.right().types().size()), join.rightKeys());
-    Optional<KeyAccess> lookup = lookup(join);
     RowSource.Factory left =
         inputs.apply(join.left(), Steps.with(read.get(0, leftWidth), join.leftKeys()));
     RowSource.Factory right =
         lookup
-            .map(access -> access.plan(rightColumns))
+            .map(access -> access.plan(rightColumns, trace))
             .orElseGet(() -> inputs.apply(join.right(), rightColumns));
     HashJoin.Plan plan = new HashJoin.Plan(join, lookup.isPresent(), needed, tested, rightColumns);
     return execution ->

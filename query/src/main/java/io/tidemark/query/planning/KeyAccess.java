@@ -1,12 +1,14 @@
 package io.tidemark.query.planning;
 
+import static io.tidemark.query.planning.KeySpans.storedColumn;
+
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.read.KeyPart;
-import io.tidemark.query.read.KeyValues;
+import io.tidemark.query.read.KeySpan;
 import io.tidemark.query.read.Lookup;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
@@ -16,28 +18,58 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A way to read a chain by key.
  *
  * @param parts the values of the leading key columns
  * @param keyConditions the conditions that the look-up stands for
- * @param rest the chain without those conditions
+ * @param remaining the chain's other conditions
  */
-record KeyAccess(StoredLayout layout, List<KeyPart> parts, List<Expr> keyConditions, Rel rest) {
+record KeyAccess(
+    Chain chain,
+    List<KeyPart> parts,
+    KeySpan span,
+    List<Expr> keyConditions,
+    List<Expr> remaining) {
   private record Match(int column, KeyPart part) {}
 
   /** Finds the keys that the chain's own conditions give. */
   static Optional<KeyAccess> find(Chain chain) {
-    return find(chain, List.of(), List.of());
+    return find(chain, null);
+  }
+
+  /** Also finds out whether the rows come in the order of a sort that is right above the chain. */
+  static Optional<KeyAccess> find(Chain chain, Rel.@Nullable Sort sort) {
+    return best(chain, List.of(), List.of(), sort);
   }
 
   /**
-   * Finds the keys that the chain's conditions give together with a join.
+   * Finds the keys that the chain's conditions give together with a join, if the join helps.
    *
    * @param joined the chain's output columns that must equal the outer rows' {@code outer} columns
    */
   static Optional<KeyAccess> find(Chain chain, List<Integer> joined, List<Integer> outer) {
+    // A constant that the relation's own key starts with is taken to pick few rows. One in an index
+    // may pick most.
+    Optional<KeyAccess> alone = find(chain);
+    return best(chain, joined, outer, null)
+        .filter(access ->
+            alone.isEmpty()
+                || (alone.get().chain.readsIndex() && access.merit() > alone.get().merit()));
+  }
+
+  private static Optional<KeyAccess> best(
+      Chain chain, List<Integer> joined, List<Integer> outer, Rel.@Nullable Sort sort) {
+    return chain
+        .variants()
+        .flatMap(variant -> inLayout(variant, joined, outer, sort).stream())
+        .reduce((best, next) -> next.merit() > best.merit() ? next : best);
+  }
+
+  private static Optional<KeyAccess> inLayout(
+      Chain chain, List<Integer> joined, List<Integer> outer, Rel.@Nullable Sort sort) {
     StoredLayout layout = chain.layout();
     List<Expr> remaining = new ArrayList<>(chain.storedConditions());
     List<Expr> used = new ArrayList<>();
@@ -50,16 +82,35 @@ record KeyAccess(StoredLayout layout, List<KeyPart> parts, List<Expr> keyConditi
       }
       parts.add(part.get());
     }
-    boolean whole = layout.hasWholeKey() && parts.size() == layout.keyColumns().size();
     boolean prefix = layout.table().ordered() && !parts.isEmpty();
-    return (whole || prefix) && parts.size() >= layout.shardKeyLength()
-        ? Optional.of(new KeyAccess(layout, parts, used, chain.withStoredConditions(remaining)))
-        : Optional.empty();
+    if (!(isWhole(layout, parts) || prefix) || parts.size() < layout.shardKeyLength()) {
+      return Optional.empty();
+    }
+    boolean oneKey =
+        parts.stream()
+            .allMatch(
+                part -> part instanceof KeyPart.Constants(List<Expr> values) && values.size() == 1);
+    KeySpan span = KeySpans.of(chain, parts.size(), oneKey ? sort : null);
+    return Optional.of(new KeyAccess(chain, parts, span, used, remaining));
   }
 
-  RowSource.Factory plan(BitSet needed) {
+  RowSource.Factory plan(BitSet needed, Trace trace) {
+    trace.lookUp(chain, parts.size(), span, !remaining.isEmpty());
     return Steps.chain(
-        rest, needed, shape -> execution -> new Lookup(execution, layout, parts, shape));
+        chain.withStoredConditions(remaining),
+        needed,
+        shape -> execution -> new Lookup(execution, chain.layout(), parts, span, shape));
+  }
+
+  /** A whole key beats any prefix, a longer prefix a shorter, and then the span decides. */
+  private int merit() {
+    return isWhole(chain.layout(), parts)
+        ? Integer.MAX_VALUE
+        : 8 * parts.size() + KeySpans.merit(span);
+  }
+
+  private static boolean isWhole(StoredLayout layout, List<KeyPart> parts) {
+    return layout.hasWholeKey() && parts.size() == layout.keyColumns().size();
   }
 
   private static Optional<KeyPart> takeCondition(
@@ -120,16 +171,5 @@ record KeyAccess(StoredLayout layout, List<KeyPart> parts, List<Expr> keyConditi
     return columns.size() == 1
         ? Optional.of(new Match(columns.iterator().next(), new KeyPart.Constants(values)))
         : Optional.empty();
-  }
-
-  /** Returns the column of which the expression is a copy, or a cast that a look-up can undo. */
-  private static Optional<Integer> storedColumn(Expr expr) {
-    return switch (expr) {
-      case Expr.ColumnRef column -> Optional.of(column.index());
-      case Expr.Cast(Expr.ColumnRef column, SqlType type)
-          when KeyValues.canLookUp(column.type(), type) ->
-          Optional.of(column.index());
-      default -> Optional.empty();
-    };
   }
 }

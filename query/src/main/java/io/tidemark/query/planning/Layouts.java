@@ -5,6 +5,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.RelationId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -24,5 +25,9 @@ final class Layouts {
       case Relation.Table _, Relation.View _ ->
           Optional.of(known.computeIfAbsent(relation, id -> StoredLayout.of(catalog, id)));
     };
+  }
+
+  List<StoredLayout> ofIndexes(RelationId relation) {
+    return catalog.indexesOf(relation).stream().flatMap(index -> of(index.id()).stream()).toList();
   }
 }

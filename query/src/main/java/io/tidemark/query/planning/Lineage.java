@@ -3,30 +3,20 @@ package io.tidemark.query.planning;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Rels;
 import io.tidemark.types.RelationId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Set;
 import java.util.SortedSet;
-import java.util.TreeSet;
 
 /** Finds the relations that a plan reads. */
 public final class Lineage {
   private Lineage() {}
 
-  /** Returns the relations that a plan names. */
-  static SortedSet<RelationId> named(Rel plan) {
-    SortedSet<RelationId> found = new TreeSet<>();
-    if (plan instanceof Rel.Scan scan) {
-      found.add(scan.relation());
-    }
-    plan.inputs().forEach(input -> found.addAll(named(input)));
-    return found;
-  }
-
   /** Returns the relations that a plan names and all that those are made from. */
   public static SortedSet<RelationId> all(Rel plan, Catalog catalog) {
-    SortedSet<RelationId> found = named(plan);
+    SortedSet<RelationId> found = Rels.scanned(plan);
     Deque<RelationId> unvisited = new ArrayDeque<>(found);
     while (!unvisited.isEmpty()) {
       if (catalog.get(unvisited.removeFirst()) instanceof Relation.View view) {

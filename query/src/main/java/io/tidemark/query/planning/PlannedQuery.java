@@ -2,6 +2,7 @@ package io.tidemark.query.planning;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.Rels;
 import io.tidemark.plan.ViewError;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.PreparedQuery;
@@ -30,12 +31,17 @@ public final class PlannedQuery implements PreparedQuery {
   private record Tree(Execution execution, RowSource root) {}
 
   public PlannedQuery(Rel plan, Catalog catalog, QueryMemory memory) {
-    Planner planner = new Planner(catalog);
+    Trace trace = new Trace();
+    Planner planner = new Planner(catalog, trace);
     Shape shape = Shape.whole(plan.types());
     RowSource.Factory root = Steps.unweighted(planner.plan(plan, shape.needed()), shape);
-    scans = planner.scans();
-    reads = List.copyOf(Lineage.named(plan));
+    scans = trace.scans();
+    reads = List.copyOf(Rels.scanned(plan));
     Lineage.all(plan, catalog).forEach(id -> lineage.put(id, catalog.get(id).name()));
+    // An index lacks the rows that fail in its view, and has their errors instead.
+    trace
+        .indexes()
+        .forEach(id -> lineage.put(id, catalog.get(catalog.get(id).dependencies().first()).name()));
     trees =
         new Spares<>(() -> {
           Execution execution = new Execution(memory);

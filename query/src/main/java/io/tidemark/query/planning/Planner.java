@@ -1,9 +1,9 @@
 package io.tidemark.query.planning;
 
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Rels;
 import io.tidemark.query.operator.Concatenation;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.operator.Grouper;
@@ -18,100 +18,117 @@ import io.tidemark.types.SqlException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides how one query reads each relation, and what runs next to the data. */
 final class Planner {
   private final Catalog catalog;
   private final Layouts layouts;
+  private final Trace trace;
   private final JoinPlanner joins;
-  private boolean scans;
 
-  Planner(Catalog catalog) {
+  Planner(Catalog catalog, Trace trace) {
     this.catalog = catalog;
     this.layouts = new Layouts(catalog);
-    this.joins = new JoinPlanner(layouts, new RowEstimates(catalog, layouts), this::plan);
-  }
-
-  /** Returns whether anything planned so far scans. */
-  boolean scans() {
-    return scans;
+    this.trace = trace;
+    this.joins = new JoinPlanner(layouts, new RowEstimates(catalog, layouts), trace, this::plan);
   }
 
   RowSource.Factory plan(Rel rel, BitSet needed) {
     Optional<Chain> chain = Chain.of(rel, layouts);
     if (chain.isPresent()) {
       return KeyAccess.find(chain.get())
-          .map(access -> access.plan(needed))
-          .orElseGet(() -> scan(chain.get(), rel, needed));
+          .map(access -> access.plan(needed, trace))
+          .orElseGet(() -> scan(ScanAccess.best(chain.get(), null), rel, needed));
     }
     return switch (rel) {
       case Rel.Scan scan -> unstored(catalog.get(scan.relation()));
-      case Rel.Values values ->
-          execution -> new Values(execution, values.rows(), new Shape(values.types(), needed));
-      case Rel.Union union -> {
-        List<RowSource.Factory> inputs =
-            union.inputs().stream().map(input -> plan(input, needed)).toList();
-        yield execution ->
-            new Concatenation(inputs.stream().map(input -> input.create(execution)).toList());
+      case Rel.Values values -> {
+        trace.note("Values");
+        yield execution -> new Values(execution, values.rows(), new Shape(values.types(), needed));
       }
+      case Rel.Union union -> trace.operator("Union all", () -> union(union, needed));
       case Rel.Join join -> joins.plan(join, needed);
+      case Rel.Project project ->
+          Steps.over(project, needed, plan(project.input(), Steps.inputColumns(project, needed)));
       case Rel.Unary unary -> unary(unary, needed);
     };
   }
 
-  private RowSource.Factory unary(Rel.Unary rel, BitSet needed) {
-    BitSet read = Steps.inputColumns(rel, needed);
-    Chain scanned =
-        Chain.of(rel.input(), layouts)
-            .filter(chain -> KeyAccess.find(chain).isEmpty())
-            .orElse(null);
-    if (scanned == null) {
-      return Steps.over(rel, needed, plan(rel.input(), read));
-    }
-    if (rel instanceof Rel.Aggregate aggregate) {
-      return Steps.group(aggregate, Grouper.Role.FINAL, scan(scanned, aggregate, new BitSet()));
-    }
-    return Steps.over(rel, needed, scan(scanned, thinned(rel), read));
+  private RowSource.Factory union(Rel.Union union, BitSet needed) {
+    List<RowSource.Factory> inputs =
+        union.inputs().stream().map(input -> plan(input, needed)).toList();
+    return execution ->
+        new Concatenation(inputs.stream().map(input -> input.create(execution)).toList());
   }
 
-  /** Returns a plan that drops the rows of a page that the operator is sure to drop. */
-  private static Rel thinned(Rel.Unary rel) {
+  private RowSource.Factory unary(Rel.Unary rel, BitSet needed) {
+    BitSet read = Steps.inputColumns(rel, needed);
+    Chain chain = Chain.of(rel.input(), layouts).orElse(null);
+    if (chain == null) {
+      return trace.operator(label(rel), () -> Steps.over(rel, needed, plan(rel.input(), read)));
+    }
+    Rel.Sort sort = rel instanceof Rel.Sort found ? found : null;
+    KeyAccess lookUp = KeyAccess.find(chain, sort).orElse(null);
+    if (lookUp != null) {
+      Rel.Unary rest =
+          sort != null && lookUp.span().cut() != null
+              ? new Rel.Sort(sort.input(), List.of(), sort.offset(), sort.limit())
+              : rel;
+      return trace.operator(label(rest), () -> Steps.over(rest, needed, lookUp.plan(read, trace)));
+    }
+    ScanAccess access = ScanAccess.best(chain, sort);
+    if (rel instanceof Rel.Aggregate aggregate) {
+      return trace.operator(
+          label(rel) + ", first in each shard",
+          () -> Steps.group(aggregate, Grouper.Role.FINAL, scan(access, aggregate, new BitSet())));
+    }
+    Rel thinned = access.span().cut() == null ? thinned(rel) : null;
+    return trace.operator(
+        label(rel) + (thinned == null ? "" : ", first in each shard"),
+        () -> Steps.over(rel, needed, scan(access, thinned == null ? rel.input() : thinned, read)));
+  }
+
+  private static String label(Rel.Unary rel) {
+    return switch (rel) {
+      case Rel.Filter _ -> "Filter";
+      case Rel.Project _ -> "Project";
+      case Rel.Aggregate _ -> "Aggregate";
+      case Rel.TopN _ -> "Rank";
+      case Rel.Sort sort when sort.order().isEmpty() ->
+          sort.limit() == null && sort.offset() == null ? "Keep order" : "Limit";
+      case Rel.Sort sort -> sort.limit() == null ? "Sort" : "Sort and limit";
+    };
+  }
+
+  /** Returns a plan that drops the rows of a page that the operator is sure to drop, if any are. */
+  private static @Nullable Rel thinned(Rel.Unary rel) {
     return switch (rel) {
       case Rel.Sort sort when sort.limit() != null && !sort.order().isEmpty() -> sort;
       case Rel.TopN top when top.limit() != Long.MAX_VALUE -> {
         long end = new RowWindow(top.offset(), top.limit()).end();
         yield new Rel.TopN(top.input(), top.partition(), top.order(), top.ranking(), 0, end, false);
       }
-      default -> rel.input();
+      default -> null;
     };
   }
 
-  private RowSource.Factory scan(Chain chain, Rel pushed, BitSet needed) {
-    scans = true;
+  private RowSource.Factory scan(ScanAccess access, Rel wanted, BitSet needed) {
+    Chain chain = access.chain();
+    trace.scan(chain, access.span());
+    Rel pushed = Rels.rescanned(wanted, _ -> chain.scan().relation());
     Fragment fragment =
         new Fragment(
             Lineage.catalogFor(pushed, catalog),
             pushed,
             needed.stream().boxed().toList(),
-            Expressions.parameters(expressionsOf(pushed)));
-    return ShardScan.of(fragment, chain.layout().isSingleton());
+            Expressions.parameters(Rels.expressions(pushed).stream()));
+    return ShardScan.of(fragment, chain.layout().isSingleton(), access.span());
   }
 
-  private static Stream<Expr> expressionsOf(Rel rel) {
-    Stream<Expr> own =
-        switch (rel) {
-          case Rel.Filter filter -> Stream.of(filter.condition());
-          case Rel.Project project -> project.expressions().stream();
-          case Rel.Sort sort ->
-              Stream.concat(Stream.ofNullable(sort.offset()), Stream.ofNullable(sort.limit()));
-          default -> Stream.empty();
-        };
-    return Stream.concat(own, rel.inputs().stream().flatMap(Planner::expressionsOf));
-  }
-
-  private static RowSource.Factory unstored(Relation relation) {
+  private RowSource.Factory unstored(Relation relation) {
     if (relation instanceof Relation.Virtual table) {
+      trace.note("Read " + table.name());
       return execution -> new VirtualRows(execution, table);
     }
     throw SqlException.unsupported(

@@ -8,6 +8,7 @@ import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +16,17 @@ import org.jspecify.annotations.Nullable;
  * stored, and the gateway decodes them.
  *
  * @param whole whether the keys are whole rather than prefixes
+ * @param within how the wanted keys go on after a prefix
+ * @param maxRows bounds what one run reads of prefixes
  * @param after the last key already read under the first prefix
  */
-public record KeyRead(TableId table, boolean whole, BytesVector keys, byte @Nullable [] after) {
+public record KeyRead(
+    TableId table,
+    boolean whole,
+    BytesVector keys,
+    KeyRange within,
+    int maxRows,
+    byte @Nullable [] after) {
   private static final int MAX_ROWS = 512;
 
   /** Answers a request whose kind has been read. {@link #readAnswer} takes the answer apart. */
@@ -41,11 +50,13 @@ public record KeyRead(TableId table, boolean whole, BytesVector keys, byte @Null
     TableId table = new TableId(new RelationId(in.readInt()), in.readInt(), in.readBoolean());
     BytesVector keys = new BytesVector();
     in.readVector(keys);
-    return new KeyRead(table, kind == RequestKind.GET_KEYS, keys, in.readOptionalBytes());
+    return kind == RequestKind.GET_KEYS
+        ? new KeyRead(table, true, keys, KeyRange.ALL, 0, null)
+        : new KeyRead(table, false, keys, in.readRange(), in.readInt(), in.readOptionalBytes());
   }
 
   byte[] encode() {
-    return encode(0, after);
+    return encode(0, maxRows, after);
   }
 
   /** Appends a bounded number of rows, and returns the request for the rest, if there is more. */
@@ -57,25 +68,38 @@ public record KeyRead(TableId table, boolean whole, BytesVector keys, byte @Null
       }
       return null;
     }
-    int room = MAX_ROWS;
+    int room = Math.min(maxRows, MAX_ROWS);
     for (int i = 0; i < keys.size; i++) {
-      KeyRange range = KeyRange.prefixed(keys.bytes(i));
+      KeyRange range = under(keys.bytes(i));
       room -= shard.scan(table, range, i == 0 ? after : null, room, foundKeys, foundValues);
       if (room == 0) {
-        return encode(i, foundKeys.bytes(foundKeys.size - 1));
+        return encode(i, Math.min(2 * maxRows, MAX_ROWS), foundKeys.bytes(foundKeys.size - 1));
       }
     }
     return null;
   }
 
-  private byte[] encode(int firstKey, byte @Nullable [] lastRead) {
-    return (whole ? RequestKind.GET_KEYS : RequestKind.SCAN_PREFIXES)
-        .begin()
-        .writeLong(table.relation().value())
-        .writeLong(table.part())
-        .writeBoolean(table.ordered())
-        .writeVector(keys, firstKey)
-        .writeBytes(lastRead)
-        .toBytes();
+  private KeyRange under(byte[] prefix) {
+    byte[] to = within.to();
+    return new KeyRange(
+        joined(prefix, within.from()),
+        to == null ? KeyRange.prefixed(prefix).to() : joined(prefix, to));
+  }
+
+  private static byte[] joined(byte[] first, byte[] second) {
+    byte[] both = Arrays.copyOf(first, first.length + second.length);
+    System.arraycopy(second, 0, both, first.length, second.length);
+    return both;
+  }
+
+  private byte[] encode(int firstKey, int rows, byte @Nullable [] lastRead) {
+    WireWriter out =
+        (whole ? RequestKind.GET_KEYS : RequestKind.SCAN_PREFIXES)
+            .begin()
+            .writeLong(table.relation().value())
+            .writeLong(table.part())
+            .writeBoolean(table.ordered())
+            .writeVector(keys, firstKey);
+    return (whole ? out : out.writeRange(within).writeLong(rows).writeBytes(lastRead)).toBytes();
   }
 }

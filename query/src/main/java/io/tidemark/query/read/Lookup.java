@@ -11,6 +11,7 @@ import io.tidemark.query.operator.Shape;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.storage.EpochGone;
+import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.NotInMemory;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.StorageFailure;
@@ -33,23 +34,33 @@ public final class Lookup implements RowSource {
   private final TableId table;
   private final boolean whole;
   private final KeyList wanted;
+  private final SpanValues span;
   private final RowDecoder decoder;
   private final BytesVector group = new BytesVector();
   private final BytesVector keys = new BytesVector();
   private final BytesVector values = new BytesVector();
   private final Deque<Unfinished> unfinished = new ArrayDeque<>();
   private final Deque<PendingRead> inFlight = new ArrayDeque<>();
+  private KeyRange within = KeyRange.ALL;
+
+  /** Starts at what a LIMIT wants, and grows in case a filter drops rows. */
+  private int batchRows;
 
   private record Unfinished(int shard, byte[] request) {}
 
-  /** Makes a look-up by the layout's leading key columns, with one part for each. */
-  public Lookup(Execution execution, StoredLayout layout, List<KeyPart> parts, Shape shape) {
+  /**
+   * Makes a look-up by the layout's leading key columns, with one part for each. The rows of one
+   * prefix come in the order of their keys.
+   */
+  public Lookup(
+      Execution execution, StoredLayout layout, List<KeyPart> parts, KeySpan span, Shape shape) {
     this.execution = execution;
     this.table = layout.table();
     this.whole = layout.hasWholeKey() && parts.size() == layout.keyColumns().size();
     List<SqlType> keyTypes =
         layout.keyColumns().stream().limit(parts.size()).map(shape.types()::get).toList();
     this.wanted = new KeyList(execution, layout, parts, keyTypes);
+    this.span = new SpanValues(execution, span);
     this.decoder = layout.newDecoder(shape.needed());
   }
 
@@ -58,6 +69,8 @@ public final class Lookup implements RowSource {
     unfinished.clear();
     inFlight.clear();
     wanted.evaluate();
+    within = span.range();
+    batchRows = Math.clamp(span.rows(), 1, BATCH_ROWS);
   }
 
   @Override
@@ -71,6 +84,7 @@ public final class Lookup implements RowSource {
       collect();
       execution.spend(keys.size + values.used / BYTES_PER_WORK_UNIT);
       if (keys.size > 0) {
+        batchRows = Math.min(2 * batchRows, BATCH_ROWS);
         Batch rows = decoder.decode(keys, values);
         if (rows.size() > 0) {
           return new Step.Rows(rows);
@@ -84,7 +98,7 @@ public final class Lookup implements RowSource {
 
   /** Gathers stored rows until there are enough or all that is left is in flight. */
   private void collect() {
-    while (keys.size < BATCH_ROWS) {
+    while (keys.size < batchRows) {
       if (!inFlight.isEmpty() && inFlight.getFirst().answer().isDone()) {
         PendingRead read = inFlight.removeFirst();
         remember(read.shard(), KeyRead.readAnswer(Futures.resultOf(read.answer()), keys, values));
@@ -95,7 +109,7 @@ public final class Lookup implements RowSource {
         WireReader request = new WireReader(rest.request());
         read(rest.shard(), KeyRead.decode(RequestKind.read(request), request));
       } else if (wanted.hasMore()) {
-        read(wanted.nextGroup(group), new KeyRead(table, whole, group, null));
+        read(wanted.nextGroup(group), new KeyRead(table, whole, group, within, batchRows, null));
       } else {
         return;
       }

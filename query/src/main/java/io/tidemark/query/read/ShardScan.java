@@ -1,6 +1,7 @@
 package io.tidemark.query.read;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Execution;
 import io.tidemark.query.operator.Futures;
@@ -9,10 +10,12 @@ import io.tidemark.query.operator.Shape;
 import io.tidemark.query.wire.Bindings;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.runtime.Codec;
+import io.tidemark.storage.KeyRange;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowCodec;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
@@ -33,24 +36,32 @@ public final class ShardScan implements RowSource {
   private final Fragment fragment;
   private final byte[] encodedFragment;
   private final boolean singleton;
+  private final SpanValues span;
   private final RowCodec codec;
   private final int[] sent;
   private final Vector[] columns;
   private final Deque<PendingRead> inFlight = new ArrayDeque<>();
   private long heldBytes;
   private byte[] bindings = new byte[0];
+  private KeyRange range = KeyRange.ALL;
+
+  /** How many more rows of each shard matter. */
+  private long[] wanted = {};
+
   private int nextShard;
   private int endShard;
 
   /** Grows with each page, so that a query that stops early has asked for little. */
   private int window;
 
-  private ShardScan(Execution execution, Fragment fragment, byte[] encoded, boolean singleton) {
+  private ShardScan(
+      Execution execution, Fragment fragment, byte[] encoded, boolean singleton, KeySpan span) {
     Shape shape = fragment.shape();
     this.execution = execution;
     this.fragment = fragment;
     this.encodedFragment = encoded;
     this.singleton = singleton;
+    this.span = new SpanValues(execution, span);
     this.codec = RowCodec.of(shape.types(), shape.neededColumns());
     this.sent = shape.needed().stream().toArray();
     this.columns = Batch.vectorsOf(shape.types());
@@ -59,9 +70,9 @@ public final class ShardScan implements RowSource {
   }
 
   /** Returns the factory of scans of all shards, or of the singleton shard alone. */
-  public static Factory of(Fragment fragment, boolean singleton) {
+  public static Factory of(Fragment fragment, boolean singleton, KeySpan span) {
     byte[] encoded = Codec.encode(fragment);
-    return execution -> new ShardScan(execution, fragment, encoded, singleton);
+    return execution -> new ShardScan(execution, fragment, encoded, singleton, span);
   }
 
   @Override
@@ -71,6 +82,9 @@ public final class ShardScan implements RowSource {
     nextShard = singleton ? Dataflow.SINGLETON_SHARD : 0;
     endShard = singleton ? nextShard + 1 : execution.context().shards().shardCount();
     window = 1;
+    range = span.range();
+    wanted = Scratch.atLeast(wanted, endShard);
+    Arrays.fill(wanted, span.rows());
   }
 
   @Override
@@ -112,7 +126,8 @@ public final class ShardScan implements RowSource {
   private void ask(int shard, byte @Nullable [] after) {
     // A table of one shard is mostly tiny, and reading it should not wait behind full scans.
     boolean small = singleton && after == null;
-    byte[] request = new PageRequest(encodedFragment, bindings, after, small).encode();
+    byte[] request =
+        new PageRequest(encodedFragment, bindings, range, wanted[shard], after, small).encode();
     inFlight.add(new PendingRead(shard, execution.context().shards().read(shard, request, !small)));
   }
 
@@ -124,10 +139,11 @@ public final class ShardScan implements RowSource {
     hold((Math.max(window, inFlight.size() + 1) + 2L) * answer.length);
     WireReader in = new WireReader(answer);
     byte[] lastKey = in.readOptionalBytes();
+    Batch rows = codec.decodeBatch(in.readBytes());
+    wanted[read.shard()] -= rows.size();
     if (lastKey != null) {
       ask(read.shard(), lastKey);
     }
-    Batch rows = codec.decodeBatch(in.readBytes());
     for (int i = 0; i < sent.length; i++) {
       columns[sent[i]] = rows.column(i);
     }

@@ -2,6 +2,7 @@ package io.tidemark.query.wire;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.storage.KeyRange;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
@@ -47,6 +48,10 @@ public final class WireReader {
     Objects.checkFromIndexSize(at, length, data.length);
     at += length;
     return Arrays.copyOfRange(data, at - length, at);
+  }
+
+  public KeyRange readRange() {
+    return new KeyRange(readBytes(), readOptionalBytes());
   }
 
   /** Appends the rows of a vector. */

@@ -1,6 +1,7 @@
 package io.tidemark.query.wire;
 
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.storage.KeyRange;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
@@ -25,6 +26,10 @@ public final class WireWriter {
 
   public WireWriter writeBytes(byte @Nullable [] bytes) {
     return bytes == null ? writeLong(ABSENT) : writeSlice(bytes, 0, bytes.length);
+  }
+
+  public WireWriter writeRange(KeyRange range) {
+    return writeBytes(range.from()).writeBytes(range.to());
   }
 
   /** Writes a vector's rows from {@code firstRow} on. */

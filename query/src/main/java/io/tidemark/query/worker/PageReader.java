@@ -5,6 +5,7 @@ import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Execution;
 import io.tidemark.query.operator.RowSource;
+import io.tidemark.query.read.PageRequest;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
@@ -29,7 +30,7 @@ final class PageReader implements RowSource {
   private final BytesVector values = new BytesVector();
   private @Nullable ShardReader shard;
   private byte @Nullable [] lastKey;
-  private boolean small;
+  private KeyRange range = KeyRange.ALL;
   private int chunkRows;
   private int rowsLeft;
   private int bytesLeft;
@@ -41,10 +42,19 @@ final class PageReader implements RowSource {
   }
 
   /** Says where the next run reads. */
-  void seek(ShardReader newShard, byte @Nullable [] after, boolean smallPage) {
-    small = smallPage;
+  void seek(ShardReader newShard, PageRequest request) {
     shard = newShard;
-    lastKey = after;
+    range = request.range();
+    lastKey = request.after();
+    chunkRows = Math.clamp(request.enough(), 1, FIRST_CHUNK_ROWS);
+    rowsLeft = request.small() ? FIRST_CHUNK_ROWS : MAX_PAGE_ROWS;
+    bytesLeft = MAX_PAGE_BYTES;
+  }
+
+  /** Ends the page, and makes it the shard's last. */
+  void finish() {
+    stop();
+    lastKey = null;
   }
 
   /** Ends the page after the rows that have been read. */
@@ -58,11 +68,7 @@ final class PageReader implements RowSource {
   }
 
   @Override
-  public void open() {
-    chunkRows = FIRST_CHUNK_ROWS;
-    rowsLeft = small ? FIRST_CHUNK_ROWS : MAX_PAGE_ROWS;
-    bytesLeft = MAX_PAGE_BYTES;
-  }
+  public void open() {}
 
   @Override
   public Step next() {
@@ -79,7 +85,7 @@ final class PageReader implements RowSource {
   private void readChunk(ShardReader from) {
     keys.clear();
     values.clear();
-    int count = from.scan(table, KeyRange.ALL, lastKey, chunkRows, keys, values);
+    int count = from.scan(table, range, lastKey, chunkRows, keys, values);
     int bytes = keys.used + values.used;
     execution.spend(count + bytes / 128);
     rowsLeft -= count;
@@ -88,6 +94,8 @@ final class PageReader implements RowSource {
     if (lastKey == null || rowsLeft <= 0 || bytesLeft <= 0) {
       stop();
     }
-    chunkRows = Math.clamp((long) CHUNK_BYTES * count / (bytes + 1), 1, BATCH_ROWS);
+    chunkRows =
+        Math.clamp(
+            (long) CHUNK_BYTES * count / (bytes + 1), 1, Math.min(8 * chunkRows, BATCH_ROWS));
   }
 }

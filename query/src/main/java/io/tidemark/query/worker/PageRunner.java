@@ -42,14 +42,16 @@ final class PageRunner {
   byte[] run(PageRequest request, ShardReader shard, Consumer<PageRunner> recycle) {
     execution.begin(
         Bindings.decode(fragment.parameters(), request.bindings()).contextOn(new OneShard(shard)));
-    reader.seek(shard, request.after(), request.small());
+    reader.seek(shard, request);
     root.open();
     output.clear();
     for (Step step = Execution.YIELD; !(step instanceof Step.Done); step = root.next()) {
       execution.beginTurn();
       if (step instanceof Step.Rows(Batch rows)) {
         output.addAll(rows);
-        if (output.sizeBytes() > MAX_OUTPUT_BYTES) {
+        if (output.size() >= request.enough()) {
+          reader.finish();
+        } else if (output.sizeBytes() > MAX_OUTPUT_BYTES) {
           reader.stop();
         }
       }

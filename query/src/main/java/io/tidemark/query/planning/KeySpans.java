@@ -1,0 +1,95 @@
+package io.tidemark.query.planning;
+
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.SortKey;
+import io.tidemark.query.operator.Expressions;
+import io.tidemark.query.read.KeySpan;
+import io.tidemark.query.read.KeyValues;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.codec.Field;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what a chain's conditions and a query's order say about one layout's keys. */
+final class KeySpans {
+  private KeySpans() {}
+
+  /** Returns the span of the keys that share their first {@code fixed} columns. */
+  static KeySpan of(Chain chain, int fixed, Rel.@Nullable Sort sort) {
+    if (!chain.layout().table().ordered()) {
+      return KeySpan.ALL;
+    }
+    return new KeySpan(
+        bounds(chain, fixed), sort != null && follows(chain, fixed, sort) ? sort : null);
+  }
+
+  /** Rates a span, from 0 for one that spares nothing to less than 8. */
+  static int merit(KeySpan span) {
+    KeySpan.Bounds bounds = span.bounds();
+    int ends = bounds == null ? 0 : bounds.least() != null && bounds.greatest() != null ? 2 : 1;
+    return 2 * ends + (span.cut() == null ? 0 : 1);
+  }
+
+  /** Returns the column of which the expression is a copy, or a cast that a look-up can undo. */
+  static Optional<Integer> storedColumn(Expr expr) {
+    return switch (expr) {
+      case Expr.ColumnRef column -> Optional.of(column.index());
+      case Expr.Cast(Expr.ColumnRef column, SqlType type)
+          when KeyValues.canLookUp(column.type(), type) ->
+          Optional.of(column.index());
+      default -> Optional.empty();
+    };
+  }
+
+  private static KeySpan.@Nullable Bounds bounds(Chain chain, int position) {
+    List<Field> key = SortKey.fields(chain.layout().keyOrder(), chain.scan().types());
+    if (position == key.size()) {
+      return null;
+    }
+    Field column = key.get(position);
+    KeySpan.Bound least = bound(chain, column, ">", "<");
+    KeySpan.Bound greatest = bound(chain, column, "<", ">");
+    return least == null && greatest == null ? null : new KeySpan.Bounds(column, least, greatest);
+  }
+
+  /** Finds {@code column operator value} or {@code value mirrored column}, with or without "=". */
+  private static KeySpan.@Nullable Bound bound(
+      Chain chain, Field column, String operator, String mirrored) {
+    for (Expr condition : chain.storedConditions()) {
+      if (condition instanceof Expr.Call(String function, List<Expr> operands, SqlType _)
+          && operands.size() == 2) {
+        for (int side = 0; side < 2; side++) {
+          String strict = side == 0 ? operator : mirrored;
+          Expr value = operands.get(1 - side);
+          if (List.of(strict, strict + "=", "=").contains(function)
+              && storedColumn(operands.get(side)).equals(Optional.of(column.column()))
+              && Expressions.isConstant(value)) {
+            return new KeySpan.Bound(value, !function.equals(strict));
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether rows in the order of their keys are in the order that a sort wants. */
+  private static boolean follows(Chain chain, int fixed, Rel.Sort sort) {
+    List<SortKey> key = chain.layout().keyOrder();
+    List<Integer> constant = chain.layout().keyColumns().subList(0, fixed);
+    int position = fixed;
+    for (SortKey wanted : sort.order()) {
+      if (!(chain.origin(wanted.column()) instanceof Expr.ColumnRef(int column, SqlType _))) {
+        return false;
+      }
+      if (!constant.contains(column)
+          && (position == key.size()
+              || !key.get(position++)
+                  .equals(new SortKey(column, wanted.descending(), wanted.nullsFirst())))) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,19 @@
+package io.tidemark.query.planning;
+
+import io.tidemark.plan.Rel;
+import io.tidemark.query.read.KeySpan;
+import org.jspecify.annotations.Nullable;
+
+/** A way to read a chain from every shard that has rows of it. */
+record ScanAccess(Chain chain, KeySpan span) {
+  /** Chooses between the relation and its indexes. The sort is the one right above the chain. */
+  static ScanAccess best(Chain chain, Rel.@Nullable Sort sort) {
+    // Shards' rows come mixed, so their order helps only with stopping early.
+    Rel.Sort limited = sort == null || sort.limit() == null ? null : sort;
+    return chain
+        .variants()
+        .map(variant -> new ScanAccess(variant, KeySpans.of(variant, 0, limited)))
+        .reduce((best, next) -> KeySpans.merit(next.span) > KeySpans.merit(best.span) ? next : best)
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,72 @@
+package io.tidemark.query.read;
+
+import io.tidemark.query.operator.Execution;
+import io.tidemark.query.operator.RowWindow;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Vector;
+import io.tidemark.types.codec.Field;
+import io.tidemark.types.codec.KeyCodec;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates a {@link KeySpan} for each run. */
+final class SpanValues {
+  private final @Nullable End first;
+  private final @Nullable End last;
+  private final Supplier<RowWindow> window;
+
+  SpanValues(Execution execution, KeySpan span) {
+    KeySpan.Bounds bounds = span.bounds();
+    End least = bounds == null ? null : End.of(execution, bounds.column(), bounds.least());
+    End greatest = bounds == null ? null : End.of(execution, bounds.column(), bounds.greatest());
+    boolean descending = bounds != null && bounds.column().descending();
+    first = descending ? greatest : least;
+    last = descending ? least : greatest;
+    window = span.cut() == null ? () -> RowWindow.ALL : RowWindow.of(execution, span.cut());
+  }
+
+  /** Returns the wanted keys, as they go on after the prefix. */
+  KeyRange range() {
+    if (first == null && last == null) {
+      return KeyRange.ALL;
+    }
+    byte[] from = first == null ? null : first.key(!first.inclusive);
+    byte[] to = last == null ? null : last.key(last.inclusive);
+    from = from == null ? KeyRange.ALL.from() : from;
+    return new KeyRange(from, to != null && Arrays.compareUnsigned(to, from) < 0 ? from : to);
+  }
+
+  /** Returns how many leading rows matter. */
+  long rows() {
+    return window.get().end();
+  }
+
+  private record End(KeyValues value, KeyCodec codec, boolean inclusive) {
+    static @Nullable End of(Execution execution, Field column, KeySpan.@Nullable Bound bound) {
+      return bound == null
+          ? null
+          : new End(
+              new KeyValues(
+                  execution, new KeyPart.Constants(List.of(bound.value())), column.type()),
+              new KeyCodec(List.of(column.at(0))),
+              bound.inclusive());
+    }
+
+    /**
+     * Returns the place before or after all keys with the value, or null if the column cannot hold
+     * it, as an integer cannot hold 2.5.
+     */
+    byte @Nullable [] key(boolean after) {
+      value.evaluate();
+      if (value.values().isNull(0)) {
+        return null;
+      }
+      BytesVector key = new BytesVector();
+      codec.encode(new Vector[] {value.values()}, null, 1, key);
+      return after ? KeyRange.prefixed(key.bytes(0)).to() : key.bytes(0);
+    }
+  }
+}
