@@ -70,7 +70,10 @@ public interface SourceReader extends AutoCloseable {
 
   /** Takes what a poll delivers. */
   interface Sink {
-    /** Takes events of any partitions, with one vector for each of the source's columns. */
+    /**
+     * Takes events of any partitions, with one vector for each of the source's columns. Those of an
+     * upsert source have more; see {@link io.tidemark.plan.Upserts}.
+     */
     void events(Batch events);
 
     void rejected(int partition, long offset, String reason, byte[] payload);

@@ -3,10 +3,12 @@ package io.tidemark.connectors;
 import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.connectors.marketplace.MarketplaceSource;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Upserts;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,16 +43,23 @@ public final class StandardConnectors implements Connectors {
   private static SourceType typeOf(Relation.Source source) {
     SourceOptions options = new SourceOptions(source.options());
     String envelope = options.optionalText("envelope").orElse("none");
-    if (!envelope.equals("none")) {
+    if (!envelope.equals("none") && !envelope.equals("upsert")) {
       throw SqlException.unsupported("a source with envelope = '" + envelope + "'");
     }
-    if (!source.primaryKey().isEmpty()) {
-      throw SqlException.unsupported("a source with a PRIMARY KEY");
+    if (envelope.equals("upsert") != Upserts.feed(source)) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a source needs both a PRIMARY KEY and envelope = 'upsert', or neither");
     }
     SourceType type =
         switch (options.text("connector")) {
-          case "kafka" -> KafkaSource.of(source.columns(), options);
-          case "marketplace" -> MarketplaceSource.of(source.columns(), options);
+          case "kafka" -> KafkaSource.of(source.columns(), source.primaryKey(), options);
+          case "marketplace" -> {
+            if (Upserts.feed(source)) {
+              throw SqlException.unsupported("an upsert source with connector = 'marketplace'");
+            }
+            yield MarketplaceSource.of(source.columns(), options);
+          }
           default -> throw options.invalid("connector", "kafka or marketplace");
         };
     options.refuseUnknown();

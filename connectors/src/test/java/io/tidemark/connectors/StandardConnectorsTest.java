@@ -38,7 +38,8 @@ class StandardConnectorsTest {
   @Test
   void otherFormatsAndEnvelopesAreNotSupported() {
     assertThat(errorOf(KAFKA + " format=avro")).contains("0A000", "avro");
-    assertThat(errorOf(KAFKA + " envelope=upsert")).contains("0A000", "upsert");
+    assertThat(errorOf(KAFKA + " envelope=debezium")).contains("0A000", "debezium");
+    assertThat(errorOf(KAFKA + " envelope=upsert")).contains("22023", "PRIMARY KEY");
   }
 
   @Test

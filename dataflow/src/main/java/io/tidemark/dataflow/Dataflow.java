@@ -41,9 +41,7 @@ public interface Dataflow {
   void runStage(int stage, int shard, List<byte[]> parcels, ShardWriter state, EpochContext epoch);
 
   /** Names the operator that {@link #runStage} is in, for diagnosis from any thread. */
-  default String operatorAtWork() {
-    return "";
-  }
+  String operatorAtWork();
 
   /** Returns roughly how many bytes {@link #flush} would hand over. */
   long pendingBytes();

@@ -7,6 +7,7 @@ import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.types.Batch;
@@ -17,6 +18,7 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -58,6 +60,8 @@ final class Engine {
   private Catalog catalog = Catalog.EMPTY;
   private List<Dataflow> lanes = List.of();
   private long epoch;
+  private long nextOffset;
+  private long timeMicros;
   private long parcelBytes;
 
   Engine(int shardCount, long seed) {
@@ -113,6 +117,18 @@ final class Engine {
     } else {
       rows.forEach(contents::remove);
     }
+    if (Upserts.feed(relation)) {
+      for (List<String> row : rows) {
+        send(
+            relation,
+            List.of(
+                Stream.concat(
+                        row.stream(),
+                        Stream.of("0", "0", Long.toString(nextOffset++), weight < 0 ? "t" : "f"))
+                    .toList()));
+      }
+      return this;
+    }
     if (relation instanceof Relation.Source) {
       history.add(new Events(relation.id(), rows));
       return this;
@@ -124,6 +140,23 @@ final class Engine {
       anyLane().tableChanged(relation.id(), changes, this::phase);
     });
     return this;
+  }
+
+  /** Gives an upsert source whole events in the next epoch. */
+  Engine send(Relation source, List<List<String>> events) {
+    Batch batch = Rows.toBatch(Upserts.eventTypes(source), events, null);
+    writes.add(() -> anyLane().ingest(source.id(), batch, _ -> true));
+    return this;
+  }
+
+  /** Sets the time of the next epochs. */
+  Engine at(Instant time) {
+    timeMicros = time.getEpochSecond() * 1_000_000 + time.getNano() / 1000;
+    return this;
+  }
+
+  Instant now() {
+    return Instant.EPOCH.plusNanos(1000 * timeMicros);
   }
 
   /** Returns all that a source or a table holds. */
@@ -157,7 +190,7 @@ final class Engine {
     ingest();
     writes.forEach(Runnable::run);
     writes.clear();
-    Dataflow.EpochContext context = new Dataflow.EpochContext(epoch, this::phase);
+    Dataflow.EpochContext context = new Dataflow.EpochContext(timeMicros, this::phase);
     for (int stage = 1; stage <= lanes.getFirst().lastStage(); stage++) {
       lanes.forEach(this::flush);
       for (int shard = 0; shard < shards.size(); shard++) {

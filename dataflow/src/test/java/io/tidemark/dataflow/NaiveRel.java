@@ -55,9 +55,14 @@ record NaiveRel(Engine engine) {
         Evaluator.strict(outputs).evaluate(Rows.toBatch(types, rows, null)));
   }
 
-  private static List<List<String>> passing(
-      Expr condition, List<SqlType> types, List<List<String>> rows) {
-    List<List<String>> truth = compute(List.of(condition), types, rows);
+  private Expr atEpochTime(Expr expr) {
+    return expr instanceof Expr.Call call && call.function().equals("now")
+        ? new Expr.Literal(engine.now().toString(), SqlType.TIMESTAMPTZ)
+        : expr.mapChildren(this::atEpochTime);
+  }
+
+  private List<List<String>> passing(Expr condition, List<SqlType> types, List<List<String>> rows) {
+    List<List<String>> truth = compute(List.of(atEpochTime(condition)), types, rows);
     return IntStream.range(0, rows.size())
         .filter(i -> "t".equals(truth.get(i).getFirst()))
         .mapToObj(rows::get)

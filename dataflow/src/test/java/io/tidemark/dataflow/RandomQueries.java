@@ -18,7 +18,7 @@ final class RandomQueries {
 
   String query(int depth) {
     int below = depth - 1;
-    return switch (random.nextInt(11)) {
+    return switch (random.nextInt(15)) {
       case 0 -> "SELECT * FROM %s x WHERE %s".formatted(input(below), condition());
       case 1 ->
           "SELECT %s AS k, %s AS v, %s AS n, t FROM %s x"
@@ -47,6 +47,19 @@ final class RandomQueries {
           ("SELECT k, place AS v, n, t FROM (SELECT *, %s() OVER (PARTITION BY %s ORDER BY n DESC, k, t) AS place"
                   + " FROM %s x) ranked WHERE place <= 2")
               .formatted(pick("row_number", "rank"), pick("k", "t"), input(below));
+      case 10, 11 -> "SELECT * FROM %s x WHERE %s".formatted(perhapsGrouped(below), timed("v"));
+      case 12 ->
+          "SELECT a.k, b.v, a.n, b.t FROM %s a JOIN %s b ON a.k = b.k AND %s"
+              .formatted(input(below), input(0), timed(pick("a.v", "a.v + b.v")));
+      case 13 ->
+          "SELECT %s AS k, v - h AS v, n, t FROM %s"
+              .formatted(
+                  pick("k", "k + h"),
+                  pick(
+                          "%s x CROSS JOIN generate_series(0, 2) h",
+                          "(VALUES (1), (1), (NULL)) c (h) JOIN %s x ON k = h",
+                          "%s x JOIN (VALUES (3)) c (h) ON v > h")
+                      .formatted(input(below)));
       default ->
           "SELECT * FROM %s x %s SELECT * FROM %s y"
               .formatted(input(below), pick("UNION", "EXCEPT", "INTERSECT"), input(below));
@@ -105,6 +118,16 @@ final class RandomQueries {
             pick("", "LEFT", "RIGHT", "FULL"),
             right,
             on);
+  }
+
+  private String timed(String seconds) {
+    return "to_timestamp((%s) %% 16) %s"
+        .formatted(
+            seconds,
+            pick(
+                "> now() - INTERVAL '4 s'",
+                "<= now()",
+                "BETWEEN now() - INTERVAL '3 s' AND now() + INTERVAL '2 s'"));
   }
 
   private String integer() {

@@ -22,7 +22,8 @@ class RandomViewsTest {
   /** More than a table needs, which also keeps the naive joins quick. */
   private static final int MAX_VIEW_ROWS = 150;
 
-  private final List<String> relations = new ArrayList<>(List.of("events", "keyed", "bag"));
+  private final List<String> relations =
+      new ArrayList<>(List.of("events", "keyed", "bag", "upserts"));
   private Random random;
   private RandomQueries queries;
   private Engine engine;
@@ -46,7 +47,7 @@ class RandomViewsTest {
         engine.drop("doomed");
       }
       changeInputs(4, 6);
-      engine.step();
+      engine.at(engine.now().plusMillis(500L * random.nextInt(5))).step();
       for (Relation.View view : engine.catalog().views().toList()) {
         if (engine.isBuilt(view.id()) && compareByValue(view) > MAX_VIEW_ROWS) {
           return;
@@ -68,6 +69,11 @@ class RandomViewsTest {
         "SELECT k, 100 / (count(*) % 4) FROM %s GROUP BY k",
         "SELECT max(q) FROM (SELECT k, 100 / (count(*) % 4) AS q FROM %s GROUP BY k) x",
         "SELECT t FROM %s WHERE 100 / (v - 7) > 0",
+        "SELECT a.k, count(*), sum(b.n) FROM %s a LEFT JOIN (SELECT * FROM bag WHERE v < 2) b ON a.v % 50 = b.k GROUP BY 1",
+        "SELECT k, t FROM %s a WHERE NOT EXISTS (SELECT 1 FROM events e WHERE e.v = a.k + 990)",
+        "SELECT t FROM %s a WHERE v IN (SELECT v + 1 FROM events)",
+        "SELECT DISTINCT ON (k) k, v FROM %s ORDER BY k, v DESC",
+        "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY c DESC, v) p FROM (SELECT k, v, count(*) c FROM %s GROUP BY k, v) g) r WHERE p BETWEEN 2 AND 4",
         "SELECT v, sum(n) AS total FROM %s GROUP BY v ORDER BY total DESC, v LIMIT 3"
       })
   void largeGroupsGiveTheSameTextAndTheSameErrors(String query) {
@@ -90,6 +96,7 @@ class RandomViewsTest {
     engine =
         new Engine(1 + random.nextInt(5), seed)
             .create(Sql.source("events", RandomQueries.COLUMNS))
+            .create(Sql.upsertSource("upserts", RandomQueries.COLUMNS + ", PRIMARY KEY (k)"))
             .create("CREATE TABLE keyed (%s, PRIMARY KEY (k))".formatted(RandomQueries.COLUMNS))
             .create("CREATE TABLE bag (%s)".formatted(RandomQueries.COLUMNS));
   }
@@ -103,11 +110,14 @@ class RandomViewsTest {
       engine.change(engine.relation(name), rows, 1);
     }
     deleteSome("bag", random.nextInt(maxDeletes) / 2);
-    List<List<String>> updated = new ArrayList<>(List.of(queries.row(Integer.toString(nextKey++))));
-    deleteSome("keyed", 3).stream()
-        .skip(random.nextInt(2))
-        .forEach(row -> updated.add(queries.row(row.getFirst())));
-    engine.change(engine.relation("keyed"), updated, 1);
+    for (String name : List.of("keyed", "upserts")) {
+      List<List<String>> updated = new ArrayList<>(List.of(queries.row(Integer.toString(nextKey))));
+      deleteSome(name, 3).stream()
+          .skip(random.nextInt(2))
+          .forEach(row -> updated.add(queries.row(row.getFirst())));
+      engine.change(engine.relation(name), updated, 1);
+    }
+    nextKey++;
   }
 
   private List<List<String>> deleteSome(String name, int count) {

@@ -35,6 +35,10 @@ final class Sql {
         .formatted(name, columns);
   }
 
+  static String upsertSource(String name, String columns) {
+    return source(name, columns).replace("'json'", "'json', envelope = 'upsert'");
+  }
+
   private static Relation withId(Relation relation, RelationId id) {
     return switch (relation) {
       case Relation.Source s ->

@@ -3,8 +3,10 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.dataflow.layout.StoredLayout;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -158,6 +160,69 @@ class ViewsTest {
         "e",
         IntStream.range(0, 80_000).mapToObj(i -> i / 2 + "," + (1 + i % 2)).toArray(String[]::new));
     assertThat(one.commit().read("total")).containsExactly("40000,40000");
+  }
+
+  @Test
+  void hoppingWindowsStoreOnlyTheirGroupsAndALateEventCorrectsThem() {
+    engine.create(Sql.source("clicks", "ts timestamptz"));
+    view(
+        "v",
+        """
+        SELECT date_bin('1 minute', ts, '2000-01-01') - hop * INTERVAL '1 minute' AS start, count(*)
+        FROM clicks CROSS JOIN generate_series(0, 1) AS hop GROUP BY 1\
+        """);
+    engine.insert("clicks", "2027-01-01 10:05:30").commit().insert("clicks", "2027-01-01 10:04:00");
+    assertThat(engine.commit().read("v"))
+        .containsExactly(
+            "2027-01-01 10:03:00+00,1", "2027-01-01 10:04:00+00,2", "2027-01-01 10:05:00+00,1");
+    assertThat(engine.storedRows()).isEqualTo(3);
+  }
+
+  @Test
+  void groupsShareAShardOnlyByAColumnThatShouldHaveManyValues() {
+    assertThat(shardKeyLength("", "shop, note")).isEqualTo(1);
+    assertThat(shardKeyLength("", "note, shop, day")).isEqualTo(2);
+    assertThat(shardKeyLength("", "shop % 3, note")).isEqualTo(2);
+    assertThat(shardKeyLength("WITH (shard_by = 'all_columns')", "shop, day")).isEqualTo(2);
+    assertThat(shardKeyLength("WITH (shard_by = 'first_column')", "note, day")).isEqualTo(1);
+  }
+
+  private int shardKeyLength(String options, String keys) {
+    engine.create(
+        "CREATE MATERIALIZED VIEW v %s AS SELECT %s, count(*) FROM sales GROUP BY %2$s"
+            .formatted(options, keys));
+    int length = StoredLayout.of(engine.catalog(), engine.relation("v").id()).shardKeyLength();
+    engine.drop("v");
+    return length;
+  }
+
+  @Test
+  void notExistsForgetsTheRowsThatAnAppendedMatchHasSettled() {
+    view(
+        "w",
+        "SELECT sum(amount) FROM sales a WHERE NOT EXISTS (SELECT 1 FROM sales b WHERE b.day = a.shop)");
+    int before = engine.commit().storedRows();
+    engine.insert(
+        "sales",
+        IntStream.range(0, 300).mapToObj(i -> i % 2 + ",NULL," + i + ",").toArray(String[]::new));
+    assertThat(engine.commit().read("w")).containsExactly("44850");
+    engine.insert("sales", "NULL,1,1,").commit().insert("sales", "NULL,0,1,", "1,NULL,5,");
+    assertThat(engine.commit().read("w")).containsExactly("2");
+    assertThat(engine.storedRows()).isEqualTo(before + 2);
+  }
+
+  @Test
+  void aPartitionThatLosesItsLeadersFindsTheNextOnes() {
+    engine.create("CREATE TABLE queue (id bigint PRIMARY KEY, lane bigint)");
+    view("v", "SELECT DISTINCT ON (lane) lane, id FROM queue ORDER BY lane, id");
+    IntFunction<String[]> hundred =
+        from -> IntStream.range(from, from + 100).mapToObj(i -> i + ",1").toArray(String[]::new);
+    IntStream.range(0, 30).forEach(i -> engine.insert("queue", hundred.apply(100 * i)));
+    for (int head = 0; head < 3000; head += 100) {
+      assertThat(engine.commit().read("v")).containsExactly("1," + head);
+      engine.delete("queue", hundred.apply(head));
+    }
+    assertThat(engine.commit().storedRows()).isZero();
   }
 
   @Test

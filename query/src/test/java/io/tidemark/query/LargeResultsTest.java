@@ -25,7 +25,7 @@ class LargeResultsTest {
                 CREATE SOURCE s (id bigint, bucket int)
                   WITH (connector = 'kafka', brokers = 'localhost:9092', topic = 's', format = 'json');
                 CREATE MATERIALIZED VIEW by_id AS SELECT id, max(bucket) AS bucket FROM s GROUP BY id;
-                CREATE MATERIALIZED VIEW by_bucket AS
+                CREATE MATERIALIZED VIEW by_bucket WITH (shard_by = 'first_column') AS
                   SELECT bucket, id, count(*) AS n FROM s WHERE id < 7000 GROUP BY bucket, id;
                 CREATE MATERIALIZED VIEW buckets AS SELECT bucket FROM s;
                 """);

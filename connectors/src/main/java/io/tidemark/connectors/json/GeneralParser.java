@@ -30,18 +30,11 @@ final class GeneralParser {
 
   /** Returns why the event is not a JSON object, or null once it has filled in the texts. */
   @Nullable String parse(byte[] bytes, int from, int end, FieldTexts texts) {
-    CharBuffer event = utf8.decode(bytes, from, end);
+    CharBuffer event = begin(bytes, from, end, texts);
     if (event == null) {
       return "the event is not valid UTF-8";
     }
-    if (values.capacity() < end - from + MAX_BYTES_PER_CHAR) {
-      values = ByteBuffer.allocate(end - from + MAX_BYTES_PER_CHAR);
-    }
-    values.clear();
-    texts.clear();
-    texts.bytes = values.array();
-    try (JsonParser parser =
-        JSON.createParser(ObjectReadContext.empty(), event.array(), 0, event.limit())) {
+    try (JsonParser parser = open(event)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         return "the event is not a JSON object";
       }
@@ -63,6 +56,37 @@ final class GeneralParser {
     } catch (JacksonException e) {
       return "invalid JSON: " + e.getOriginalMessage();
     }
+  }
+
+  /** Returns whether the bytes are one JSON string, which then is the first column's text. */
+  boolean parseString(byte[] bytes, int from, int end, FieldTexts texts) {
+    CharBuffer event = begin(bytes, from, end, texts);
+    if (event == null) {
+      return false;
+    }
+    try (JsonParser parser = open(event)) {
+      boolean read =
+          parser.nextToken() == JsonToken.VALUE_STRING
+              && !encoder.reset().encode(textOf(parser, event), values, true).isError();
+      texts.set(0, true, 0, values.position());
+      return read && parser.nextToken() == null;
+    } catch (JacksonException _) {
+      return false;
+    }
+  }
+
+  private @Nullable CharBuffer begin(byte[] bytes, int from, int end, FieldTexts texts) {
+    if (values.capacity() < end - from + MAX_BYTES_PER_CHAR) {
+      values = ByteBuffer.allocate(end - from + MAX_BYTES_PER_CHAR);
+    }
+    values.clear();
+    texts.clear();
+    texts.bytes = values.array();
+    return utf8.decode(bytes, from, end);
+  }
+
+  private static JsonParser open(CharBuffer event) {
+    return JSON.createParser(ObjectReadContext.empty(), event.array(), 0, event.limit());
   }
 
   /** Returns a scalar's text, or the JSON of an object or array as it was written. */

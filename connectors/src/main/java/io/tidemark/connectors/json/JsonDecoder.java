@@ -60,6 +60,59 @@ public final class JsonDecoder {
     return problem != null ? problem : addRow(checkedText);
   }
 
+  /**
+   * Adds a row of one column, from an object, from a JSON string or else from the bytes as text.
+   * Returns null, or why it cannot be read.
+   */
+  public @Nullable String addObjectOrValue(byte[] bytes, int from, int end) {
+    int first = from;
+    while (first < end && bytes[first] == ' ') {
+      first++;
+    }
+    if (first < end && bytes[first] == '{' && scanner.scan(bytes, from, end, texts)) {
+      return addRow(true);
+    }
+    boolean parsed =
+        first < end
+            && switch (bytes[first]) {
+              case '{' -> parser.parse(bytes, from, end, texts) == null;
+              case '"' -> parser.parseString(bytes, from, end, texts);
+              default -> false;
+            };
+    if (!parsed) {
+      texts.bytes = bytes;
+      texts.set(0, true, from, end);
+    }
+    return addRow(false);
+  }
+
+  public void addNulls() {
+    texts.clear();
+    var _ = addRow(true);
+  }
+
+  /** Returns the values of a wanted column so far. */
+  public Vector column(int index) {
+    return vectors[index];
+  }
+
+  /** Takes back the last row, if there are more than this many. */
+  public void keepFirst(int count) {
+    if (rows > count) {
+      rows = count;
+      takeBack(vectors.length);
+    }
+  }
+
+  private void takeBack(int columnCount) {
+    for (int i = 0; i < columnCount; i++) {
+      if (shortcuts[i] != Shortcut.SKIP) {
+        vectors[i].size = rows;
+        vectors[i].nulls[rows] = false;
+      }
+    }
+  }
+
   /** Lends out the rows, if there are any, and then forgets them. */
   public void flush(Consumer<Batch> receiver) {
     int size = rows;
@@ -95,12 +148,7 @@ public final class JsonDecoder {
         addValue(column, checkedText);
       }
     } catch (SqlException e) {
-      for (int i = 0; i < column; i++) {
-        if (shortcuts[i] != Shortcut.SKIP) {
-          vectors[i].size = rows;
-          vectors[i].nulls[rows] = false;
-        }
-      }
+      takeBack(column);
       return "column \"" + columns.get(column).name() + "\": " + e.getMessage();
     }
     rows++;

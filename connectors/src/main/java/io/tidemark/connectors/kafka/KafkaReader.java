@@ -3,7 +3,6 @@ package io.tidemark.connectors.kafka;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
-import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.runtime.Clock;
 import java.util.List;
 import java.util.Map;
@@ -14,14 +13,14 @@ import java.util.TreeMap;
 final class KafkaReader implements SourceReader {
   private final String topic;
   private final Fetcher fetcher;
-  private final JsonDecoder decoder;
+  private final RecordDecoder decoder;
   private final CursorPool cursors = new CursorPool();
   private final Map<Integer, PartitionBuffer> byIndex = new TreeMap<>();
   private List<PartitionBuffer> partitions = List.of();
   private int turn;
   private Optional<String> failure = Optional.empty();
 
-  KafkaReader(TopicLink link, JsonDecoder decoder, Clock clock) {
+  KafkaReader(TopicLink link, RecordDecoder decoder, Clock clock) {
     this.decoder = decoder;
     topic = link.topic();
     fetcher = new Fetcher(link, clock);

@@ -17,12 +17,15 @@ import org.apache.kafka.common.utils.Utils;
  * A source that reads a Kafka topic.
  *
  * @param seeds the brokers to ask first, with negative ids that no real broker has
+ * @param primaryKey empty unless the records are upserts
  */
-public record KafkaSource(List<Node> seeds, String topic, List<Column> columns)
+public record KafkaSource(
+    List<Node> seeds, String topic, List<Column> columns, List<Integer> primaryKey)
     implements SourceType {
   private static final int MAX_PORT = 65_535;
 
-  public static KafkaSource of(List<Column> columns, SourceOptions options) {
+  public static KafkaSource of(
+      List<Column> columns, List<Integer> primaryKey, SourceOptions options) {
     List<Node> seeds = new ArrayList<>();
     for (String address : options.text("brokers").split(",", -1)) {
       if (!address.strip().matches("\\S+:\\d{1,5}")) {
@@ -44,7 +47,7 @@ public record KafkaSource(List<Node> seeds, String topic, List<Column> columns)
       throw SqlException.unsupported("format = '" + format + "'");
     }
     JsonDecoder.check(columns);
-    return new KafkaSource(seeds, topic, columns);
+    return new KafkaSource(seeds, topic, columns, primaryKey);
   }
 
   @Override
@@ -55,7 +58,11 @@ public record KafkaSource(List<Node> seeds, String topic, List<Column> columns)
   @Override
   public SourceReader reader(Surroundings surroundings, BitSet wanted) {
     return new KafkaReader(
-        new TopicLink(this, surroundings), new JsonDecoder(columns, wanted), surroundings.clock());
+        new TopicLink(this, surroundings),
+        primaryKey.isEmpty()
+            ? new RecordDecoder.Appending(new JsonDecoder(columns, wanted))
+            : new UpsertDecoder(columns, primaryKey),
+        surroundings.clock());
   }
 
   private static SqlException invalidBrokers(SourceOptions options) {

@@ -2,7 +2,6 @@ package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
-import io.tidemark.connectors.json.JsonDecoder;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -92,7 +91,7 @@ final class PartitionBuffer {
       int maxEvents,
       long horizonMillis,
       CursorPool cursors,
-      JsonDecoder decoder,
+      RecordDecoder decoder,
       SourceReader.Sink sink)
       throws UnreadableLog {
     int count = 0;
@@ -152,16 +151,12 @@ final class PartitionBuffer {
     cursor = null;
   }
 
-  private void decode(RecordCursor record, JsonDecoder decoder, SourceReader.Sink sink) {
-    if (record.valueLength < 0) {
-      sink.rejected(index, record.offset, "the record has no value", new byte[0]);
-      return;
-    }
-    int end = record.valueStart + record.valueLength;
-    String reason = decoder.add(record.bytes, record.valueStart, end);
+  private void decode(RecordCursor record, RecordDecoder decoder, SourceReader.Sink sink) {
+    String reason = decoder.add(index, record);
     if (reason != null) {
-      byte[] payload = Arrays.copyOfRange(record.bytes, record.valueStart, end);
-      sink.rejected(index, record.offset, reason, payload);
+      int end = record.valueStart + Math.max(0, record.valueLength);
+      sink.rejected(
+          index, record.offset, reason, Arrays.copyOfRange(record.bytes, record.valueStart, end));
     }
   }
 }

@@ -17,6 +17,11 @@ final class RecordCursor {
   byte[] bytes = new byte[INITIAL_BYTES];
   long offset;
   long timeMillis;
+  int keyStart;
+
+  /** Negative if the record has no key. */
+  int keyLength;
+
   int valueStart;
 
   /** Negative if the record has no value. */
@@ -63,12 +68,18 @@ final class RecordCursor {
     long timeDelta = varint();
     timeMillis = appendTime ? baseMillis : baseMillis + timeDelta;
     offset = baseOffset + varint();
-    at = endOf(Math.max(0, varint()), recordEnd);
-    long length = varint();
+    keyLength = lengthWithin(recordEnd);
+    keyStart = at;
+    at += Math.max(0, keyLength);
+    valueLength = lengthWithin(recordEnd);
     valueStart = at;
-    valueLength = length < 0 ? -1 : endOf(length, recordEnd) - at;
     at = recordEnd;
     return true;
+  }
+
+  private int lengthWithin(int bound) throws UnreadableLog {
+    long length = varint();
+    return length < 0 ? -1 : endOf(length, bound) - at;
   }
 
   private int endOf(long length, int bound) throws UnreadableLog {

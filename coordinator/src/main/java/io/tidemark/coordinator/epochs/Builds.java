@@ -8,6 +8,8 @@ import io.tidemark.coordinator.state.LogRecord;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Upserts;
+import io.tidemark.plan.ViewOptions;
 import io.tidemark.protocol.BuildProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
@@ -73,9 +75,7 @@ final class Builds {
     for (Relation.View view : building) {
       Course course = started.computeIfAbsent(view.id(), _ -> start(catalog, view, sources));
       if (course != null) {
-        boolean readsTables =
-            view.reads().stream()
-                .anyMatch(input -> !(catalog.get(input) instanceof Relation.Source));
+        boolean readsTables = view.reads().stream().anyMatch(input -> !isReplayed(catalog, input));
         int to = readsTables ? Math.min(shards, course.loadedShards + shardsPerLoad) : shards;
         loads.add(new EpochPlan.Load(view.id(), course.loadedShards, to));
         course.loadedShards = to;
@@ -88,7 +88,8 @@ final class Builds {
   List<EpochPlan.Replay> replays(Catalog catalog, RelationId source, SourceProgress progress) {
     List<EpochPlan.Replay> replays = new ArrayList<>();
     started.forEach((view, build) -> {
-      if (((Relation.View) catalog.get(view)).reads().contains(source)) {
+      if (isReplayed(catalog, source)
+          && ((Relation.View) catalog.get(view)).reads().contains(source)) {
         replays.add(
             new EpochPlan.Replay(
                 view,
@@ -160,11 +161,7 @@ final class Builds {
       course.starts.putAll(resumed.offsets());
       return course;
     }
-    List<RelationId> inputs =
-        SourceWatch.sourcesOf(catalog).stream()
-            .map(Relation::id)
-            .filter(view.reads()::contains)
-            .toList();
+    List<RelationId> inputs = sourcesOf(catalog, view);
     if (finished.contains(view.id())
         || inputs.stream()
             .anyMatch(id ->
@@ -174,7 +171,7 @@ final class Builds {
     for (RelationId source : inputs) {
       SourceMonitor.Found found = watch.found(source);
       SourceProgress progress = sources.get(source);
-      if (found == null || progress == null) {
+      if (found == null || progress == null || !isReplayed(catalog, source)) {
         continue;
       }
 
@@ -182,7 +179,7 @@ final class Builds {
       if (gone.isEmpty()) {
         continue;
       }
-      if (!"available".equals(view.options().get("history"))) {
+      if (!ViewOptions.AVAILABLE.equals(view.options().get(ViewOptions.HISTORY))) {
         fail(
             view.id(),
             "the history of source %s is gone from partitions %s; create the view WITH (history = 'available') to use what is left"
@@ -197,7 +194,7 @@ final class Builds {
   /** The first view on a source takes in what the log already holds before anyone can query it. */
   private boolean hasDrained(Catalog catalog, RelationId view, CommittedEpoch epoch) {
     Course course = requireNonNull(started.get(view));
-    for (RelationId source : requireNonNull(epoch.builds().get(view)).offsets().keySet()) {
+    for (RelationId source : sourcesOf(catalog, (Relation.View) catalog.get(view))) {
       if (!hasPublishedReader(catalog, source) && !watch.isUnreachable(source)) {
         SourceMonitor.Found found = watch.found(source);
         if (found == null) {
@@ -210,7 +207,8 @@ final class Builds {
       SourceProgress progress = epoch.sources().get(goal.getKey());
       boolean moving =
           !((Relation.Source) catalog.get(goal.getKey())).paused()
-              && !watch.isUnreachable(goal.getKey());
+              && !watch.isUnreachable(goal.getKey())
+              && state.whyStopped(goal.getKey()) == null;
       if (moving
           && progress != null
           && !Offsets.behind(progress.offsets(), goal.getValue()).isEmpty()) {
@@ -226,6 +224,23 @@ final class Builds {
         watch.finding(source) instanceof SourceMonitor.Found found ? found.ends() : old);
     course.goalsSetNanos = clock.nanos();
     return false;
+  }
+
+  private static List<RelationId> sourcesOf(Catalog catalog, Relation.View view) {
+    return SourceWatch.sourcesOf(catalog).stream()
+        .map(Relation::id)
+        .filter(view.reads()::contains)
+        .toList();
+  }
+
+  /** New views load an upsert source's stored rows, as they do a table's. */
+  private static boolean isReplayed(Catalog catalog, RelationId input) {
+    return catalog.get(input) instanceof Relation.Source source && !Upserts.feed(source);
+  }
+
+  /** Returns whether anything that queries can see needs a source's events. */
+  static boolean isLive(Catalog catalog, RelationId source) {
+    return Upserts.feed(catalog.get(source)) || hasPublishedReader(catalog, source);
   }
 
   static boolean hasPublishedReader(Catalog catalog, RelationId source) {

@@ -82,9 +82,7 @@ final class EpochPlanner {
     List<EpochPlan.Load> loads = builds.planLoads(catalog, sources, pacing.shardsPerLoad());
     SortedMap<RelationId, Long> oldest = new TreeMap<>();
     sources.forEach((id, progress) -> {
-      if (isReadable(catalog, id)
-          && Builds.hasPublishedReader(catalog, id)
-          && !watch.isUnreachable(id)) {
+      if (isReadable(catalog, id) && Builds.isLive(catalog, id) && !watch.isUnreachable(id)) {
         oldest.put(id, oldestUnreadMillis(stamp.generation(), id, progress));
       }
     });
@@ -107,7 +105,7 @@ final class EpochPlanner {
   private EpochPlan.Feed feed(Catalog catalog, RelationId source, long horizonMillis) {
     SourceProgress progress = requireNonNull(sources.get(source));
     List<EpochPlan.Replay> replays = builds.replays(catalog, source, progress);
-    boolean live = Builds.hasPublishedReader(catalog, source);
+    boolean live = Builds.isLive(catalog, source);
     long[] starts = progress.offsets();
     int[] marks = progress.marks();
     if (!live && replays.size() == 1) {

@@ -92,7 +92,8 @@ public final class RowFormat {
   }
 
   /** Decodes some rows from their two strings. The columns are valid until the next decoding. */
-  public Vector[] decode(BytesVector fromKeys, BytesVector fromRests, int[] rows, int count) {
+  public Vector[] decode(
+      BytesVector fromKeys, BytesVector fromRests, int @Nullable [] rows, int count) {
     clearColumns();
     keyCodec.decode(fromKeys, rows, count, keyColumns);
     restCodec.decode(fromRests, rows, count, restColumns);

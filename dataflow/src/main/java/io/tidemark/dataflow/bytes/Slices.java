@@ -17,8 +17,14 @@ public final class Slices {
             == Words.prefix(right.data, right.starts[row], length)
         && !left.nulls[row]
         && !right.nulls[row]
-        && length == left.lengths[row]
-        && Words.equal(left.data, left.starts[row], right.data, right.starts[row], length);
+        && equal(left, row, right, row);
+  }
+
+  /** Returns whether two rows, which are not NULL, have the same bytes. */
+  public static boolean equal(BytesVector left, int leftRow, BytesVector right, int rightRow) {
+    int length = right.lengths[rightRow];
+    return length == left.lengths[leftRow]
+        && Words.equal(left.data, left.starts[leftRow], right.data, right.starts[rightRow], length);
   }
 
   public static void move(BytesVector vector, int from, int to) {

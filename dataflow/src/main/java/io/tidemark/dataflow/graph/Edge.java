@@ -17,7 +17,7 @@ public record Edge(Origin origin, Traits atOrigin, Pipeline pipeline) {
   /** The events of a source, in stage 0. */
   public record Events(RelationId source) implements Origin {}
 
-  /** A user's table or another view. */
+  /** A user's table, another view, or the rows of an upsert source. */
   public record Stored(RelationId relation) implements Origin {}
 
   /** One row without columns, which comes once, with the singleton shard. */

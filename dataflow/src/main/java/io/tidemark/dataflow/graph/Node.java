@@ -2,9 +2,14 @@ package io.tidemark.dataflow.graph;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
+import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.dataflow.time.TimeCondition;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.TableId;
+import io.tidemark.types.SqlType;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** An operator with state. Its tables belong to its view and are told apart by their parts. */
 public sealed interface Node {
@@ -36,11 +41,24 @@ public sealed interface Node {
     }
   }
 
-  /** A join, with a table for each input. */
-  record Joining(List<Input> inputs, Rel.Join join, List<TableId> tables) implements Node {}
+  /** A join, with a table for each input, and after each a part for its overflow. */
+  record Joining(List<Input> inputs, Rel.Join join, List<TableId> tables) implements Node {
+    public boolean rightRetracts() {
+      return inputs.getLast().traits().retractable();
+    }
+  }
 
   /** Lets through the rows of each shard that have a chance in a top-N over all shards. */
   record Sifting(Input input, Rel.TopN topN, TableId table) implements Unary {}
+
+  /** The few top rows of each partition, of an input that never retracts or has a unique key. */
+  record Listing(Input input, Rel.TopN topN, TableId table, TableId reserve) implements Unary {
+    /** Returns the unique key, if rows can be retracted and so must all be kept. */
+    public Optional<List<Integer>> reserveKey() {
+      return Optional.ofNullable(input.traits().uniqueKey())
+          .filter(_ -> input.traits().retractable());
+    }
+  }
 
   /** The top rows of each partition. */
   record Ranking(Input input, Rel.TopN topN, TableId table) implements Unary {
@@ -48,6 +66,35 @@ public sealed interface Node {
       return input.traits().retractable();
     }
   }
+
+  /**
+   * Lets rows through while some conditions on {@code now()} hold.
+   *
+   * @param input has the output's columns, and then the value of each condition
+   */
+  record Expiring(Input input, List<TimeCondition> conditions, TableId table) implements Unary {
+    public List<SqlType> outputTypes() {
+      return input.types().subList(0, input.types().size() - conditions.size());
+    }
+
+    public boolean retractable() {
+      return input.traits().retractable();
+    }
+
+    Traits traits() {
+      List<Integer> outputs = IntStream.range(0, outputTypes().size()).boxed().toList();
+      return new Traits(input.placement(), input.traits().uniqueKey(), true)
+          .after(Pipeline.identity(input.types()).select(outputs));
+    }
+
+    @Override
+    public boolean runsWithoutInput(int shard) {
+      return true;
+    }
+  }
+
+  /** Keeps the current rows of an upsert source. */
+  record Upserting(Input input, TableId table) implements Unary {}
 
   /** Keeps a view's rows, each with its count, where no aggregate's table can serve. */
   record Storing(Input input, TableId table) implements Unary {}

@@ -37,7 +37,7 @@ public final class Schedule {
     }
 
     public RelationId view() {
-      return graph.view().id();
+      return graph.relation().id();
     }
 
     /** Returns whether the node's table is the view's. */
@@ -56,7 +56,7 @@ public final class Schedule {
 
   public Schedule(Catalog catalog) {
     ViewGraphs graphs = new ViewGraphs(catalog);
-    catalog.views().map(graphs::of).forEach(this::add);
+    catalog.relations().flatMap(graphs::maintaining).forEach(this::add);
     tasks.forEach(this::addRoutes);
     tasksByStage =
         tasks.stream()
@@ -64,7 +64,7 @@ public final class Schedule {
   }
 
   private void add(ViewGraph graph) {
-    Relation.View view = graph.view();
+    Relation view = graph.relation();
     List<Task> own = new ArrayList<>();
     tasksByView.put(view.id(), own);
     for (Node node : graph.nodes()) {

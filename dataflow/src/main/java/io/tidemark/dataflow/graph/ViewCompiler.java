@@ -3,7 +3,9 @@ package io.tidemark.dataflow.graph;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.dataflow.time.TimeCondition;
 import io.tidemark.dataflow.topn.CandidateFilter;
+import io.tidemark.dataflow.topn.ListedTopN;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
@@ -12,9 +14,13 @@ import io.tidemark.storage.TableId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Compiles one view. Filters, projections and unions become edges; all else becomes nodes. Every
@@ -24,6 +30,10 @@ final class ViewCompiler {
   private final Relation.View view;
   private final ViewGraphs others;
   private final List<Node> nodes = new ArrayList<>();
+
+  /** The nodes that may work in any shard, and so go where their reader wants their rows. */
+  private final Set<Integer> movable = new HashSet<>();
+
   private int nextPart = ViewGraph.STORED_PART + 1;
 
   ViewCompiler(Relation.View view, ViewGraphs others) {
@@ -32,6 +42,21 @@ final class ViewCompiler {
   }
 
   ViewGraph compile() {
+    ViewGraph graph = build();
+    Stream<Pipeline> pipelines =
+        graph.nodes().stream()
+            .flatMap(node -> node.inputs().stream())
+            .flatMap(input -> input.edges().stream())
+            .map(Edge::pipeline);
+    if (Stream.concat(pipelines, Stream.of(graph.output()))
+        .flatMap(Pipeline::expressions)
+        .anyMatch(TimeCondition::mentionsNow)) {
+      throw TimeCondition.misuse();
+    }
+    return graph;
+  }
+
+  private ViewGraph build() {
     List<Edge> rows = edges(view.plan());
     if (view.isIndex()) {
       return stored(new Input(rows, indexPlacement(rows.getFirst()), view.indexKey()));
@@ -45,14 +70,15 @@ final class ViewCompiler {
   }
 
   /**
-   * Makes an aggregate's table the view's. Groups that share their first key column lie together,
+   * Makes an aggregate's table the view's. Groups that share their first key columns lie together,
    * so that one short scan finds them.
    */
   private ViewGraph storedIn(Node.Grouping grouping, Pipeline output) {
     List<Integer> keys = grouping.spec().keys();
+    List<Edge> rows = grouping.input().edges();
     Node.Grouping stored =
         new Node.Grouping(
-            byFirstKey(grouping.input().edges(), keys),
+            gathered(rows, ShardKeys.of(view, rows, keys)),
             grouping.spec(),
             new TableId(view.id(), ViewGraph.STORED_PART, keys.size() > 1),
             grouping.firstSidePart());
@@ -62,8 +88,7 @@ final class ViewCompiler {
 
   /** Stores the rows in the shards where they already are, if their columns tell which. */
   private ViewGraph storedApart(List<Edge> rows) {
-    Input inPlace = new Input(rows, rows.getFirst().traits().placement());
-    return stored(inPlace.isInPlace() ? inPlace : new Input(rows, new Placement.Scattered()));
+    return stored(leftInPlace(rows));
   }
 
   /**
@@ -87,7 +112,39 @@ final class ViewCompiler {
         view, List.copyOf(nodes), Pipeline.identity(input.types()), input.traits());
   }
 
+  private static Input leftInPlace(List<Edge> rows) {
+    Input inPlace = new Input(rows, rows.getFirst().traits().placement());
+    return inPlace.isInPlace() ? inPlace : new Input(rows, new Placement.Scattered());
+  }
+
+  /** Returns an input whose rows meet by some columns, and has movable nodes work right there. */
+  private Input gathered(List<Edge> rows, List<Integer> columns) {
+    return new Input(
+        rows.stream().map(edge -> moved(edge, columns)).toList(), new Placement.ByColumns(columns));
+  }
+
+  private Edge moved(Edge edge, List<Integer> columns) {
+    if (!(edge.origin() instanceof Edge.Upstream(int index)) || !movable.contains(index)) {
+      return edge;
+    }
+    List<Integer> origins = columns.stream().map(edge.pipeline()::originOf).toList();
+    Node.Expiring node = (Node.Expiring) nodes.get(index);
+    if (!origins.isEmpty() && !origins.contains(-1)) {
+      node =
+          new Node.Expiring(
+              new Input(node.input().edges(), new Placement.ByColumns(origins)),
+              node.conditions(),
+              node.table());
+      nodes.set(index, node);
+    }
+    return new Edge(edge.origin(), node.traits(), edge.pipeline());
+  }
+
   private List<Edge> edges(Rel rel) {
+    Optional<TimeFilter> timed = TimeFilter.of(rel);
+    if (timed.isPresent()) {
+      return List.of(expiring(timed.get()));
+    }
     return switch (rel) {
       case Rel.Scan scan -> List.of(others.scan(scan.relation()));
       case Rel.Values values -> constants(values);
@@ -98,7 +155,11 @@ final class ViewCompiler {
           inputs.stream().flatMap(input -> edges(input).stream()).toList();
       case Rel.Aggregate aggregate -> List.of(grouping(aggregate));
       case Rel.Join join ->
-          AggregateJoinRewrite.apply(join).map(this::edges).orElseGet(() -> List.of(joining(join)));
+          TimeFilter.lifted(join)
+              .or(() -> AggregateJoinRewrite.apply(join))
+              .map(this::edges)
+              .or(() -> ConstantJoin.of(join).map(this::copies))
+              .orElseGet(() -> List.of(joining(join)));
       case Rel.TopN topN -> List.of(ranking(topN));
       case Rel.Sort _ ->
           throw SqlException.unsupported("OFFSET or LIMIT of this form in a materialized view");
@@ -107,6 +168,21 @@ final class ViewCompiler {
 
   private List<Edge> extend(Rel input, UnaryOperator<Pipeline> change) {
     return edges(input).stream().map(edge -> edge.with(change)).toList();
+  }
+
+  private List<Edge> copies(ConstantJoin join) {
+    return edges(join.input()).stream()
+        .flatMap(edge -> join.copies().stream().map(edge::with))
+        .toList();
+  }
+
+  private Edge expiring(TimeFilter filter) {
+    Node.Expiring node =
+        new Node.Expiring(leftInPlace(edges(filter.before())), filter.conditions(), newTable(true));
+    if (node.input().placement() instanceof Placement.Scattered) {
+      movable.add(nodes.size());
+    }
+    return add(node, node.outputTypes(), node.traits()).with(rows -> rows.project(filter.after()));
   }
 
   private static List<Edge> constants(Rel.Values values) {
@@ -124,17 +200,13 @@ final class ViewCompiler {
 
   private Edge grouping(Rel.Aggregate aggregate) {
     List<Edge> rows = edges(aggregate.input());
-    Input inPlace = byFirstKey(rows, aggregate.keys());
-    Input input =
-        inPlace.isInPlace() ? inPlace : new Input(rows, new Placement.ByColumns(aggregate.keys()));
+    Input inPlace =
+        new Input(rows, new Placement.ByColumns(aggregate.keys().stream().limit(1).toList()));
+    Input input = inPlace.isInPlace() ? inPlace : gathered(rows, aggregate.keys());
     AggregateSpec spec = AggregateSpec.of(aggregate, input.traits().retractable());
     Node.Grouping node = new Node.Grouping(input, spec, newTable(false), nextPart);
     nextPart += spec.sideTableCount();
     return add(node, aggregate.types(), traitsOf(node));
-  }
-
-  private static Input byFirstKey(List<Edge> rows, List<Integer> keys) {
-    return new Input(rows, new Placement.ByColumns(keys.stream().limit(1).toList()));
   }
 
   private static Traits traitsOf(Node.Grouping node) {
@@ -144,8 +216,8 @@ final class ViewCompiler {
   }
 
   private Edge joining(Rel.Join join) {
-    Input left = new Input(edges(join.left()), new Placement.ByColumns(join.leftKeys()));
-    Input right = new Input(edges(join.right()), new Placement.ByColumns(join.rightKeys()));
+    Input left = gathered(edges(join.left()), join.leftKeys());
+    Input right = gathered(edges(join.right()), join.rightKeys());
     boolean full = join.kind() == Rel.JoinKind.FULL;
     boolean repeatsLeftRows =
         !hasOneRowPerKey(right)
@@ -158,9 +230,14 @@ final class ViewCompiler {
             join.kind() != Rel.JoinKind.INNER
                 || left.traits().retractable()
                 || right.traits().retractable());
-    List<TableId> tables =
-        List.of(newTable(!hasOneRowPerKey(left)), newTable(!hasOneRowPerKey(right)));
+    List<TableId> tables = List.of(newSideTable(), newSideTable());
     return add(new Node.Joining(List.of(left, right), join, tables), join.types(), traits);
+  }
+
+  private TableId newSideTable() {
+    TableId table = newTable(false);
+    nextPart++;
+    return table;
   }
 
   private static boolean hasOneRowPerKey(Input side) {
@@ -169,15 +246,22 @@ final class ViewCompiler {
   }
 
   private Edge ranking(Rel.TopN topN) {
-    Input input = new Input(candidates(topN), new Placement.ByColumns(topN.partition()));
+    Input input = gathered(candidates(topN), topN.partition());
     boolean sifted =
         input.edges().size() == 1
             && input.edges().getFirst().origin() instanceof Edge.Upstream(int node)
             && nodes.get(node) instanceof Node.Sifting;
+    Traits traits = input.traits();
+    Node node =
+        ListedTopN.suits(topN) && (!traits.retractable() || traits.uniqueKey() != null)
+            ? new Node.Listing(input, topN, newTable(false), newTable(true))
+            : new Node.Ranking(input, topN, newTable(!sifted));
+    boolean onePerPartition = topN.ranking() == Rel.Ranking.ROW_NUMBER && topN.limit() == 1;
     return add(
-        new Node.Ranking(input, topN, newTable(!sifted)),
+        node,
         topN.types(),
-        new Traits(input.placement(), input.traits().uniqueKey(), true));
+        new Traits(
+            input.placement(), onePerPartition ? topN.partition() : traits.uniqueKey(), true));
   }
 
   /** Spares the singleton shard most rows, if they never go away or can be read again. */

@@ -5,11 +5,12 @@ import io.tidemark.plan.Relation;
 import java.util.List;
 
 /**
- * One view as nodes, each after those that it reads. The last node's table is the view's.
+ * One view or upsert source as nodes, each after those that it reads. The last node's table is the
+ * view's.
  *
  * @param output turns the last node's rows into the view's, when they are read
  */
-public record ViewGraph(Relation.View view, List<Node> nodes, Pipeline output, Traits traits) {
+public record ViewGraph(Relation relation, List<Node> nodes, Pipeline output, Traits traits) {
   /** The part of the table that holds a relation's own rows. */
   public static final int STORED_PART = 0;
 }

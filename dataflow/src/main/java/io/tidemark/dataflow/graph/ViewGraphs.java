@@ -3,11 +3,15 @@ package io.tidemark.dataflow.graph;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Upserts;
+import io.tidemark.storage.TableId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Compiles the views of one catalog, each once. */
 public final class ViewGraphs {
@@ -32,16 +36,45 @@ public final class ViewGraphs {
     return graph;
   }
 
+  /** Returns the graph that keeps a relation's rows, if the dataflow keeps them. */
+  Stream<ViewGraph> maintaining(Relation relation) {
+    return switch (relation) {
+      case Relation.View view -> Stream.of(of(view));
+      case Relation.Source source when Upserts.feed(source) -> Stream.of(of(source));
+      default -> Stream.empty();
+    };
+  }
+
+  /** Returns the graph of an upsert source. */
+  public static ViewGraph of(Relation.Source source) {
+    Placement byKey = new Placement.ByColumns(source.primaryKey());
+    Node node =
+        new Node.Upserting(
+            new Input(List.of(events(source, Upserts.eventTypes(source))), byKey),
+            new TableId(source.id(), ViewGraph.STORED_PART, false));
+    return new ViewGraph(
+        source,
+        List.of(node),
+        Pipeline.identity(source.types()),
+        new Traits(byKey, source.primaryKey(), true));
+  }
+
+  private static Edge events(Relation.Source source, List<SqlType> types) {
+    return new Edge(
+        new Edge.Events(source.id()),
+        new Traits(new Placement.Scattered(), null, false),
+        Pipeline.identity(types));
+  }
+
   /** Returns the edge that starts at a relation. */
   Edge scan(RelationId id) {
     Relation relation = catalog.get(id);
     Pipeline rows = Pipeline.identity(relation.types());
     return switch (relation) {
       case Relation.Source source ->
-          new Edge(
-              new Edge.Events(id),
-              new Traits(new Placement.Scattered(), null, !source.primaryKey().isEmpty()),
-              rows);
+          Upserts.feed(source)
+              ? new Edge(new Edge.Stored(id), of(source).traits(), rows)
+              : events(source, source.types());
       case Relation.Table table -> {
         List<Integer> key = table.primaryKey().isEmpty() ? null : table.primaryKey();
         yield new Edge(new Edge.Stored(id), new Traits(Placement.singleton(), key, true), rows);

@@ -50,6 +50,14 @@ final class Changes {
     return size;
   }
 
+  int countOf(int key) {
+    int count = 0;
+    for (int change = first[key]; change != NONE; change = next[change]) {
+      count++;
+    }
+    return count;
+  }
+
   BytesVector keys() {
     return distinctKeys.keys();
   }

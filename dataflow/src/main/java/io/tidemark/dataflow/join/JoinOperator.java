@@ -32,11 +32,22 @@ public final class JoinOperator implements Operator {
   private final JoinOutput output;
 
   /**
-   * Creates a join that keeps each side's rows in its table. A table without order is cheaper, and
-   * promises that the side never has two rows with one key, apart from keys that match nothing
-   * because of a NULL.
+   * Creates a join that keeps each side's rows in its table, which needs no order, and in the table
+   * with the next part number.
+   *
+   * @param rightRetracts whether the right's rows may have negative weights
    */
-  public JoinOperator(Rel.Join join, TableId leftTable, TableId rightTable, FailedPairs failures) {
+  public JoinOperator(
+      Rel.Join join,
+      TableId leftTable,
+      TableId rightTable,
+      boolean rightRetracts,
+      FailedPairs failures) {
+    // A match that cannot go away settles a left row of EXISTS or NOT EXISTS for good.
+    boolean forgetsMatched =
+        !rightRetracts
+            && join.condition() == null
+            && (join.kind() == Rel.JoinKind.SEMI || join.kind() == Rel.JoinKind.ANTI);
     List<SqlType> leftTypes = join.left().types();
     Side.Alone leftAlone =
         switch (join.kind()) {
@@ -46,13 +57,20 @@ public final class JoinOperator implements Operator {
         };
     Side.Alone rightAlone =
         join.kind() == Rel.JoinKind.FULL ? Side.Alone.IF_UNMATCHED : Side.Alone.NEVER;
-    left = new Side(leftTypes, join.leftKeys(), join.nullsMatch(), leftTable, 0, leftAlone);
+    left =
+        new Side(
+            leftTypes,
+            join.leftKeys(),
+            join.nullsMatch(),
+            new SideTable(leftTable, forgetsMatched),
+            0,
+            leftAlone);
     right =
         new Side(
             join.right().types(),
             join.rightKeys(),
             join.nullsMatch(),
-            rightTable,
+            new SideTable(rightTable, false),
             leftTypes.size(),
             rightAlone);
     output = new JoinOutput(join.types());

@@ -1,7 +1,6 @@
 package io.tidemark.dataflow.join;
 
 import io.tidemark.dataflow.bytes.RowFormat;
-import io.tidemark.storage.TableId;
 import io.tidemark.types.SqlType;
 import java.util.List;
 
@@ -32,11 +31,11 @@ final class Side {
       List<SqlType> types,
       List<Integer> key,
       boolean nullsMatch,
-      TableId table,
+      SideTable table,
       int firstColumn,
       Alone alone) {
     this.format = new RowFormat(types, key);
-    this.table = table.ordered() ? new OrderedSideTable(table) : new UniqueSideTable(table);
+    this.table = table;
     this.changes = new Changes(format, nullsMatch ? List.of() : key);
     this.firstColumn = firstColumn;
     this.width = types.size();

@@ -1,11 +1,9 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.aggregate.GroupTable;
-import io.tidemark.dataflow.bytes.Slices;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.layout.RowReader;
-import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.BytesVector;
 import java.util.List;
 
@@ -24,42 +22,18 @@ final class GroupingRunner implements NodeRunner {
   }
 
   @Override
-  public void run(int shard, List<Records> inputs, ShardWriter state, Audience audience) {
+  public void run(Turn turn, List<Records> inputs, Audience audience) {
     Records records = inputs.getFirst();
     table.merge(records.keys, records.values);
-    if (node.runsWithoutInput(shard)) {
+    if (node.runsWithoutInput(turn.shard())) {
       table.addEmptyKey();
     }
     if (table.size() == 0) {
       return;
     }
     BytesVector keys = table.keys();
-    BytesVector after = table.foldInto(state, node.table(), node.firstSidePart(), before);
-    dropUnchanged(keys, after);
-    if (keys.size > 0) {
-      state.put(node.table(), keys, after);
-      if (audience.isListening()) {
-        audience.retract(reader, keys, before);
-        audience.publish(reader, keys, after);
-      }
-    }
+    BytesVector after = table.foldInto(turn.state(), node.table(), node.firstSidePart(), before);
+    new Replacements(keys, before, after).apply(turn.state(), node.table(), reader, audience);
     table.clear();
-  }
-
-  private void dropUnchanged(BytesVector keys, BytesVector after) {
-    int kept = 0;
-    for (int row = 0; row < keys.size; row++) {
-      if (!Slices.equal(before, after, row)) {
-        if (kept < row) {
-          Slices.move(keys, row, kept);
-          Slices.move(before, row, kept);
-          Slices.move(after, row, kept);
-        }
-        kept++;
-      }
-    }
-    Slices.truncate(keys, kept);
-    Slices.truncate(before, kept);
-    Slices.truncate(after, kept);
   }
 }

@@ -16,7 +16,9 @@ import io.tidemark.types.Vector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One thread's dataflow. */
 public final class Lane implements Dataflow {
@@ -27,6 +29,9 @@ public final class Lane implements Dataflow {
   private final int shardCount;
   private final Wiring wiring;
   private final Audience audience;
+
+  /** Other threads read this without waiting, and may see an earlier task. */
+  private Schedule.@Nullable Task running;
 
   public Lane(Catalog catalog, Schedule schedule, int shardCount, ScratchBudget budget) {
     this.catalog = catalog;
@@ -78,6 +83,7 @@ public final class Lane implements Dataflow {
       loadTablesAndConstants(state, epoch.backfill());
     }
     for (Schedule.Task task : schedule.tasksIn(stage)) {
+      running = task;
       wiring.drainDirectCombiner(task);
       if (hasRecords(task) || task.node().runsWithoutInput(shard)) {
         run(task, shard, state, epoch);
@@ -87,6 +93,7 @@ public final class Lane implements Dataflow {
         NodeRunners.rowsOf(task).load(state, audience);
       }
     }
+    running = null;
     wiring.inbox.clear();
   }
 
@@ -109,11 +116,12 @@ public final class Lane implements Dataflow {
     } else {
       audience.tuneIn(schedule.routesFrom(task), _ -> true);
     }
+    NodeRunner.Turn turn = new NodeRunner.Turn(shard, state, epoch.timeMicros());
     Passes.forEach(
         task.node(),
         inputs,
         shardCount,
-        pass -> wiring.runner(task, Passes.recordCount(pass)).run(shard, pass, state, audience));
+        pass -> wiring.runner(task, Passes.recordCount(pass)).run(turn, pass, audience));
     wiring.settle();
   }
 
@@ -131,6 +139,17 @@ public final class Lane implements Dataflow {
 
   private boolean loadsFrom(Edge.Origin origin, Backfill backfill) {
     return audience.tuneIn(schedule.routesFrom(origin), backfill, SINGLETON_SHARD, Phase.LOADING);
+  }
+
+  @Override
+  public String operatorAtWork() {
+    Schedule.Task task = running;
+    return task == null
+        ? ""
+        : "%s of %s"
+            .formatted(
+                task.node().getClass().getSimpleName().toLowerCase(Locale.ROOT),
+                task.graph().relation().name());
   }
 
   @Override

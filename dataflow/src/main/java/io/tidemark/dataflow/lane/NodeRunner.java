@@ -7,9 +7,12 @@ import java.util.List;
 /** Runs one node for one shard after another. */
 interface NodeRunner {
   /**
-   * Applies all of an epoch's records, and publishes the changes if anyone is listening.
+   * Applies all of an epoch's records for some keys, and publishes the changes if anyone listens.
    *
    * @param inputs the records of each input
    */
-  void run(int shard, List<Records> inputs, ShardWriter state, Audience audience);
+  void run(Turn turn, List<Records> inputs, Audience audience);
+
+  /** One shard in one epoch. */
+  record Turn(int shard, ShardWriter state, long timeMicros) {}
 }

@@ -14,6 +14,8 @@ import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.topn.AppendedTopN;
 import io.tidemark.dataflow.topn.CandidateFilter;
 import io.tidemark.dataflow.topn.CandidateMerge;
+import io.tidemark.dataflow.topn.ListedTopN;
+import io.tidemark.dataflow.topn.Reserve;
 import io.tidemark.dataflow.topn.TopNOperator;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
@@ -24,11 +26,14 @@ record NodeRunners(Schedule schedule, ErrorLog errors) {
   NodeRunner of(Schedule.Task task) {
     return switch (task.node()) {
       case Node.Grouping node -> new GroupingRunner(node, rowsOf(task).reader());
+      case Node.Upserting node -> new UpsertRunner(node, rowsOf(task).reader());
+      case Node.Expiring node -> new ExpiringRunner(node);
       case Node.Storing node -> new StoringRunner(node);
       case Node.Joining node -> new OperatorRunner(node, join(task.view(), node));
       case Node.Sifting node ->
           new OperatorRunner(
               node, new CandidateFilter(node.topN(), node.table(), rescan(task, node)));
+      case Node.Listing node -> new OperatorRunner(node, listing(node));
       case Node.Ranking node -> new OperatorRunner(node, ranking(node));
     };
   }
@@ -47,6 +52,12 @@ record NodeRunners(Schedule schedule, ErrorLog errors) {
     return StoredRows.of(StoredLayout.of(task.graph()));
   }
 
+  private static Operator listing(Node.Listing node) {
+    Reserve reserve =
+        node.reserveKey().map(key -> new Reserve(node.topN(), key, node.reserve())).orElse(null);
+    return new ListedTopN(node.topN(), node.table(), reserve);
+  }
+
   private static Operator ranking(Node.Ranking node) {
     if (!node.table().ordered()) {
       return new CandidateMerge(node.topN(), node.table());
@@ -63,6 +74,7 @@ record NodeRunners(Schedule schedule, ErrorLog errors) {
         node.join(),
         node.tables().getFirst(),
         node.tables().getLast(),
+        node.rightRetracts(),
         (pairs, row, error) ->
             errors.add(
                 view, error, () -> ErrorLog.describe(pairTypes, pairs, row), pairs.weight(row)));

@@ -4,7 +4,6 @@ import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.layout.CountedRows;
-import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,7 +20,7 @@ final class OperatorRunner implements NodeRunner {
   }
 
   @Override
-  public void run(int shard, List<Records> inputs, ShardWriter state, Audience audience) {
+  public void run(Turn turn, List<Records> inputs, Audience audience) {
     if (inputs.stream().allMatch(records -> records.size() == 0)) {
       return;
     }
@@ -29,6 +28,6 @@ final class OperatorRunner implements NodeRunner {
         IntStream.range(0, inputs.size())
             .mapToObj(i -> codecs.get(i).decode(inputs.get(i).keys, inputs.get(i).values))
             .toList();
-    operator.process(batches, state, audience::publish);
+    operator.process(batches, turn.state(), audience::publish);
   }
 }

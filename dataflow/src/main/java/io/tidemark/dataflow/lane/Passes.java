@@ -53,8 +53,9 @@ final class Passes {
   }
 
   private static Partitioner partitioner(Node node, Input input, int parts) {
-    return node instanceof Node.Joining || node instanceof Node.Ranking
-        ? Wiring.byShardColumns(input, parts)
-        : Partitioner.byWholeKey(parts);
+    return switch (node) {
+      case Node.Grouping _, Node.Storing _, Node.Expiring _ -> Partitioner.byWholeKey(parts);
+      default -> Wiring.byShardColumns(input, parts);
+    };
   }
 }

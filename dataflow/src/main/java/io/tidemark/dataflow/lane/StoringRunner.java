@@ -3,7 +3,6 @@ package io.tidemark.dataflow.lane;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.layout.CountedRows;
-import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import java.util.List;
 
@@ -18,11 +17,11 @@ final class StoringRunner implements NodeRunner {
   }
 
   @Override
-  public void run(int shard, List<Records> inputs, ShardWriter state, Audience audience) {
+  public void run(Turn turn, List<Records> inputs, Audience audience) {
     Records records = inputs.getFirst();
     if (records.size() > 0) {
       rows.sum(records.keys, records.values);
-      rows.addSumsTo(state, table);
+      rows.addSumsTo(turn.state(), table);
       if (audience.isListening()) {
         audience.publish(rows.sums());
       }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** A view whose table is its aggregate's state. What lies above the aggregate runs at each read. */
-record GroupedLayout(Relation.View relation, Node.Grouping grouping, Pipeline output)
+record GroupedLayout(Relation relation, Node.Grouping grouping, Pipeline output)
     implements StoredLayout {
   @Override
   public TableId table() {

@@ -10,21 +10,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A user's table with a primary key, which is the stored key. The other columns are the value. */
-record KeyedLayout(Relation.Table relation, TableId table) implements StoredLayout {
-  @Override
-  public List<Integer> keyColumns() {
-    return relation.primaryKey();
-  }
-
+/** A relation with a primary key, which is the stored key. The other columns start the value. */
+record KeyedLayout(Relation relation, TableId table, List<Integer> keyColumns, int shardKeyLength)
+    implements StoredLayout {
   @Override
   public boolean hasWholeKey() {
     return true;
-  }
-
-  @Override
-  public int shardKeyLength() {
-    return 0;
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.tidemark.dataflow.graph.ViewGraphs;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
+import io.tidemark.plan.Upserts;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.InvariantViolation;
@@ -16,14 +17,15 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * How the rows of a view or a user's table are stored. It is immutable, and the same in every
- * catalog that has the relation.
+ * How the rows of a view, a user's table or an upsert source are stored. It is immutable, and the
+ * same in every catalog that has the relation.
  */
 public sealed interface StoredLayout permits GroupedLayout, CountedLayout, KeyedLayout {
   static StoredLayout of(Catalog catalog, RelationId relation) {
     return switch (catalog.get(relation)) {
       case Relation.View view -> of(new ViewGraphs(catalog).of(view));
       case Relation.Table table -> of(table);
+      case Relation.Source source when Upserts.feed(source) -> of(ViewGraphs.of(source));
       case Relation.Source _, Relation.Virtual _, Relation.PlainView _ ->
           throw new InvariantViolation("relation %s is not stored".formatted(relation));
     };
@@ -31,10 +33,16 @@ public sealed interface StoredLayout permits GroupedLayout, CountedLayout, Keyed
 
   static StoredLayout of(ViewGraph graph) {
     return switch (graph.nodes().getLast()) {
-      case Node.Grouping grouping -> new GroupedLayout(graph.view(), grouping, graph.output());
+      case Node.Grouping grouping -> new GroupedLayout(graph.relation(), grouping, graph.output());
+      case Node.Upserting(Input input, TableId table) ->
+          new KeyedLayout(
+              graph.relation(),
+              table,
+              input.placement().shardColumns(),
+              input.placement().shardColumns().size());
       case Node.Storing(Input input, TableId table) ->
-          new CountedLayout(graph.view(), table, input.placement(), input.key());
-      default -> throw new InvariantViolation(graph.view().name() + " ends without a table");
+          new CountedLayout(graph.relation(), table, input.placement(), input.key());
+      default -> throw new InvariantViolation(graph.relation().name() + " ends without a table");
     };
   }
 
@@ -42,7 +50,7 @@ public sealed interface StoredLayout permits GroupedLayout, CountedLayout, Keyed
     boolean keyed = !table.primaryKey().isEmpty();
     TableId id = new TableId(table.id(), ViewGraph.STORED_PART, keyed);
     return keyed
-        ? new KeyedLayout(table, id)
+        ? new KeyedLayout(table, id, table.primaryKey(), 0)
         : new CountedLayout(table, id, Placement.singleton(), List.of());
   }
 

@@ -5,6 +5,7 @@ import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Small operations on expression trees. */
@@ -34,6 +35,13 @@ public final class Exprs {
     return all;
   }
 
+  /** Returns the conjunction of some conditions, unless there are none. */
+  public static Optional<Expr> and(List<Expr> terms) {
+    return terms.size() < 2
+        ? terms.stream().findFirst()
+        : Optional.of(new Expr.Call("and", terms, SqlType.BOOLEAN));
+  }
+
   public static Expr predicate(String function, Expr... arguments) {
     return new Expr.Call(function, List.of(arguments), SqlType.BOOLEAN);
   }
@@ -52,7 +60,7 @@ public final class Exprs {
     return found;
   }
 
-  static BitSet columnsRead(List<Expr> exprs) {
+  public static BitSet columnsRead(List<Expr> exprs) {
     BitSet read = new BitSet();
     for (Expr node : nodes(exprs)) {
       if (node instanceof Expr.ColumnRef column) {

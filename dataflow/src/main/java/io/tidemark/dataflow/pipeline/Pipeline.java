@@ -84,6 +84,11 @@ public record Pipeline(List<SqlType> inputTypes, List<Step> steps) {
     return new Pipeline(inputTypes, List.copyOf(replaced));
   }
 
+  public Stream<Expr> expressions() {
+    return steps.stream()
+        .flatMap(step -> Stream.concat(step.conditions().stream(), step.outputs().stream()));
+  }
+
   /** Returns the input columns that are read. */
   public BitSet columnsRead() {
     return steps.getFirst().columnsRead(0);

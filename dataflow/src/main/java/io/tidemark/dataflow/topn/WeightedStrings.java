@@ -12,13 +12,22 @@ final class WeightedStrings {
 
   /** Returns the position after the entry. */
   static int write(byte[] data, int at, BytesVector strings, int row, long weight) {
-    int start = Varints.write(data, Varints.write(data, at, weight), strings.lengths[row]);
-    System.arraycopy(strings.data, strings.starts[row], data, start, strings.lengths[row]);
-    return start + strings.lengths[row];
+    return write(data, at, strings.data, strings.starts[row], strings.lengths[row], weight);
   }
 
-  /** Adds the entries in a range, times the sign, and returns the sum of their own weights. */
-  static long addTo(Tally tally, int sign, byte[] data, int from, int to) {
+  static int write(byte[] data, int at, byte[] string, int from, int length, long weight) {
+    int start = Varints.write(data, Varints.write(data, at, weight), length);
+    System.arraycopy(string, from, data, start, length);
+    return start + length;
+  }
+
+  /** Takes one entry. */
+  interface Visitor {
+    void accept(int start, int length, long weight);
+  }
+
+  /** Visits the entries in a range, and returns the sum of their weights. */
+  static long forEach(byte[] data, int from, int to, Visitor visitor) {
     long sum = 0;
     int at = from;
     while (at < to) {
@@ -26,9 +35,15 @@ final class WeightedStrings {
       int lengthAt = Varints.skip(data, at);
       int start = Varints.skip(data, lengthAt);
       at = start + (int) Varints.read(data, lengthAt);
-      tally.add(data, start, at - start, sign * weight);
+      visitor.accept(start, at - start, weight);
       sum += weight;
     }
     return sum;
+  }
+
+  /** Adds the entries in a range, times the sign, and returns the sum of their own weights. */
+  static long addTo(Tally tally, int sign, byte[] data, int from, int to) {
+    return forEach(
+        data, from, to, (start, length, weight) -> tally.add(data, start, length, sign * weight));
   }
 }

@@ -50,12 +50,7 @@ class JoinOperatorTest {
     final TextRows output;
     final JoinOperator operator;
 
-    Run(
-        JoinKind kind,
-        boolean nullsMatch,
-        boolean conditional,
-        boolean leftUnique,
-        boolean rightUnique) {
+    Run(JoinKind kind, boolean nullsMatch, boolean conditional) {
       Rel scan = new Rel.Scan(VIEW, TYPES);
       join =
           new Rel.Join(
@@ -70,8 +65,9 @@ class JoinOperatorTest {
       operator =
           new JoinOperator(
               join,
-              new TableId(VIEW, 0, !leftUnique),
-              new TableId(VIEW, 1, !rightUnique),
+              new TableId(VIEW, 0, false),
+              new TableId(VIEW, 2, false),
+              true,
               (pairs, row, _) -> failed.add(pairs, row));
     }
 
@@ -133,7 +129,7 @@ class JoinOperatorTest {
       Random random = new Random(seed);
       boolean leftUnique = (seed & 4) != 0;
       boolean rightUnique = (seed & 8) != 0;
-      Run run = new Run(kind, (seed & 1) != 0, (seed & 2) != 0, leftUnique, rightUnique);
+      Run run = new Run(kind, (seed & 1) != 0, (seed & 2) != 0);
       for (int epoch = 0; epoch < 25; epoch++) {
         run.changeTo(
             mutate(run.left, leftUnique, random), mutate(run.right, rightUnique, random), random);
@@ -151,12 +147,14 @@ class JoinOperatorTest {
         IntStream.range(0, 2 * Page.CAPACITY).mapToObj(i -> List.of("7", "" + i)).toList();
     List<List<String>> few =
         List.of(List.of("7", "0"), List.of("7.0", "900"), List.of("7", "1500"));
-    Run run = new Run(kind, false, true, false, false);
+    Run run = new Run(kind, false, true);
     run.changeTo(many, List.of(), random);
     run.changeTo(many, few, random);
     run.changeTo(few, few, random);
     run.changeTo(few, many, random);
     run.changeTo(List.of(), many, random);
+    run.changeTo(List.of(), List.of(), random);
+    assertThat(run.state.rowCount()).isZero();
   }
 
   @Test
@@ -164,7 +162,7 @@ class JoinOperatorTest {
     Random random = new Random(1);
     List<List<String>> rows =
         IntStream.range(0, Page.CAPACITY + 50).mapToObj(i -> List.of("" + i, "1")).toList();
-    Run run = new Run(JoinKind.FULL, false, false, true, true);
+    Run run = new Run(JoinKind.FULL, false, false);
     run.changeTo(rows, List.of(), random);
     run.changeTo(rows, rows, random);
     run.changeTo(List.of(), rows, random);

@@ -3,6 +3,7 @@ package io.tidemark.query.planning;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Upserts;
 import io.tidemark.types.RelationId;
 import java.util.HashMap;
 import java.util.List;
@@ -21,8 +22,9 @@ final class Layouts {
   /** Returns a relation's layout, unless its rows are not stored. */
   Optional<StoredLayout> of(RelationId relation) {
     return switch (catalog.get(relation)) {
-      case Relation.Virtual _, Relation.PlainView _, Relation.Source _ -> Optional.empty();
-      case Relation.Table _, Relation.View _ ->
+      case Relation.Virtual _, Relation.PlainView _ -> Optional.empty();
+      case Relation.Source source when !Upserts.feed(source) -> Optional.empty();
+      case Relation.Source _, Relation.Table _, Relation.View _ ->
           Optional.of(known.computeIfAbsent(relation, id -> StoredLayout.of(catalog, id)));
     };
   }

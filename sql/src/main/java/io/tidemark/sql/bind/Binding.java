@@ -6,6 +6,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Definition;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Upserts;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
@@ -92,7 +93,7 @@ public final class Binding {
     if (relation instanceof Relation.View view && view.isIndex()) {
       throw Errors.of(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is an index", relation.name());
     }
-    if (relation instanceof Relation.Source && !readsSources) {
+    if (relation instanceof Relation.Source && !readsSources && !Upserts.feed(relation)) {
       throw Errors.of(
           SqlState.FEATURE_NOT_SUPPORTED,
           "selecting from the source \"%s\" is not supported:"

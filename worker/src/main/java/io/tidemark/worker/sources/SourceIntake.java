@@ -83,6 +83,8 @@ final class SourceIntake implements AutoCloseable {
     }
     liveViews.clear();
     liveViews.addAll(joined);
+    // An upsert source feeds a table of its own.
+    liveViews.add(source.id());
     catalog.views().filter(view -> !view.building()).map(Relation::id).forEach(liveViews::add);
     joinLevelReplays();
   }

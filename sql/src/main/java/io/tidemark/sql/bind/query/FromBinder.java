@@ -84,11 +84,25 @@ final class FromBinder {
             ? join
             : aliased(join.node(), join.names().columns(), nested.alias());
       }
-      case TableFunctionContext function ->
-          throw SqlException.unsupported(
-              "the function " + function.functionName().getText() + " in FROM");
+      case TableFunctionContext function -> series(function);
       default -> throw Errors.unknownRule(primary);
     };
+  }
+
+  private Bound series(TableFunctionContext call) {
+    String function = call.functionName().getText();
+    if (!function.equals("generate_series")) {
+      throw SqlException.unsupported("the function " + function + " in FROM");
+    }
+    Node.Values values =
+        Series.bind(
+            queries.expressions(scope, Clause.plain("functions in FROM")).bind(call.expressions()),
+            binding);
+    String name = call.alias() == null ? function : call.alias().name().getText();
+    return new Bound(
+        values,
+        namespace(
+            name, call.alias(), List.of(new Output(name, values.columns().getFirst())), List.of()));
   }
 
   private static Bound aliased(Node node, List<Output> columns, AliasContext alias) {

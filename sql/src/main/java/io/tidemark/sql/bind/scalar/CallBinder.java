@@ -131,7 +131,9 @@ final class CallBinder {
       return typing.cast(arguments.getFirst(), type.get());
     }
     Expr call = typing.call(name, arguments);
-    if (expressions.binding().definesView() && !SessionFunctions.isImmutable(name)) {
+    if (expressions.binding().definesView()
+        && !name.equals("now")
+        && !SessionFunctions.isImmutable(name)) {
       throw SqlException.unsupported(name + "() in a materialized view");
     }
     return call;

@@ -4,6 +4,7 @@ import io.tidemark.plan.Definition;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
+import io.tidemark.plan.Upserts;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
@@ -31,7 +32,8 @@ final class IndexBinder {
     DefinitionBinder.refuseOptions(create.withOptions(), "index");
     DefinitionBinder.userName(create.qualifiedName());
     Relation base = binding.readable(create.qualifiedName());
-    if (base instanceof Relation.Source || base instanceof Relation.PlainView) {
+    if ((base instanceof Relation.Source && !Upserts.feed(base))
+        || base instanceof Relation.PlainView) {
       throw Errors.of(
           SqlState.WRONG_OBJECT_TYPE,
           "cannot create an index on \"%s\", which is not a table or materialized view",

@@ -3,6 +3,7 @@ package io.tidemark.sql.bind.statement;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.ViewOptions;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
@@ -38,7 +39,7 @@ final class ViewBinder {
   }
 
   private static Relation.View materialized(CreateViewContext create, String sql, Binding binding) {
-    DefinitionBinder.refuseOptions(create.withOptions(), "view");
+    Map<String, String> options = ViewOptions.checked(Options.of(create.withOptions()));
     String name = DefinitionBinder.userName(create.qualifiedName());
     Statement.Query query = query(name, create.nameList(), create.query(), binding);
     refuseUnboundedRankings(query.plan());
@@ -48,7 +49,7 @@ final class ViewBinder {
         query.columns(),
         binding.inputs().definition(sql),
         query.plan(),
-        Map.of(),
+        options,
         List.of(),
         false);
   }

@@ -1,0 +1,76 @@
+package io.tidemark.dataflow.graph;
+
+import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.time.TimeCondition;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A filter that mentions {@code now()}, split into what happens before and after its rows wait.
+ *
+ * @param before has the other conditions, and yields the columns that wait and then the values of
+ *     the conditions on time
+ * @param after the outputs, over the columns that wait
+ */
+record TimeFilter(Rel before, List<TimeCondition> conditions, List<Expr> after) {
+  /** Splits a plan that has such a filter at its top, or under a projection there. */
+  static Optional<TimeFilter> of(Rel rel) {
+    Rel below = rel instanceof Rel.Project project ? project.input() : rel;
+    if (!(below instanceof Rel.Filter(Rel input, Expr condition))
+        || !TimeCondition.mentionsNow(condition)) {
+      return Optional.empty();
+    }
+    List<Expr> columns = Exprs.columnsOf(input.types());
+    List<Expr> outputs = rel instanceof Rel.Project project ? project.expressions() : columns;
+    List<Expr> sent = new ArrayList<>();
+    List<Expr> places = new ArrayList<>(columns);
+    Exprs.columnsRead(outputs).stream()
+        .forEach(column -> {
+          places.set(column, new Expr.ColumnRef(sent.size(), columns.get(column).type()));
+          sent.add(columns.get(column));
+        });
+    List<TimeCondition> conditions =
+        condition
+            .operands("and")
+            .filter(TimeCondition::mentionsNow)
+            .map(TimeCondition::of)
+            .toList();
+    conditions.forEach(timed -> sent.add(timed.value()));
+    Rel filtered = timeless(condition).<Rel>map(rest -> new Rel.Filter(input, rest)).orElse(input);
+    return Optional.of(
+        new TimeFilter(
+            new Rel.Project(filtered, List.copyOf(sent)),
+            conditions,
+            Exprs.substitute(outputs, places)));
+  }
+
+  /** Moves an inner join's conditions on time into a filter above it. */
+  static Optional<Rel> lifted(Rel.Join join) {
+    Expr condition = join.condition();
+    if (condition == null || !TimeCondition.mentionsNow(condition)) {
+      return Optional.empty();
+    }
+    if (join.kind() != Rel.JoinKind.INNER) {
+      throw TimeCondition.misuse();
+    }
+    Rel plain =
+        new Rel.Join(
+            join.kind(),
+            join.left(),
+            join.right(),
+            join.leftKeys(),
+            join.rightKeys(),
+            join.nullsMatch(),
+            timeless(condition).orElse(null));
+    return Exprs.and(condition.operands("and").filter(TimeCondition::mentionsNow).toList())
+        .map(timed -> new Rel.Filter(plain, timed));
+  }
+
+  private static Optional<Expr> timeless(Expr condition) {
+    return Exprs.and(
+        condition.operands("and").filter(term -> !TimeCondition.mentionsNow(term)).toList());
+  }
+}

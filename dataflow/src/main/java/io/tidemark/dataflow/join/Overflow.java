@@ -1,0 +1,123 @@
+package io.tidemark.dataflow.join;
+
+import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.codec.Varints;
+import java.util.BitSet;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/**
+ * The rows of the keys that have too many for one value. An ordered table maps each whole row,
+ * which starts with its join key, to its count and its matches.
+ */
+final class Overflow {
+  private final TableId buckets;
+  private final TableId table;
+  private final BytesVector keys = new BytesVector();
+  private final BytesVector oldValues = new BytesVector();
+  private final BytesVector values = new BytesVector();
+  private final BitSet shrunk = new BitSet();
+  private int[] written = {};
+
+  Overflow(TableId buckets) {
+    this.buckets = buckets;
+    table = new TableId(buckets.relation(), buckets.part() + 1, true);
+  }
+
+  /** Adds all rows of one key to a page, which is handed over whenever it is full. */
+  void read(BytesVector joinKeys, int key, Page page, ShardWriter state, Consumer<Page> pages) {
+    KeyRange range = KeyRange.prefixed(joinKeys.bytes(key));
+    byte[] after = null;
+    while (true) {
+      int first = page.size();
+      oldValues.clear();
+      int found = state.scan(table, range, after, Page.CAPACITY - first, page.rows, oldValues);
+      for (int i = 0; i < found; i++) {
+        long matches =
+            Varints.read(oldValues.data, Varints.skip(oldValues.data, oldValues.starts[i]));
+        page.describe(first + i, key, oldCount(i), matches);
+      }
+      if (page.size() < Page.CAPACITY) {
+        return;
+      }
+      after = page.rows.bytes(Page.CAPACITY - 1);
+      page.handOver(pages);
+    }
+  }
+
+  /** Stores or deletes a page's row at the next {@link #flush}. */
+  void set(Page page, int row, boolean kept) {
+    keys.addFrom(page.rows, row);
+    addValue(kept ? page.counts[row] : 0, page.matches[row]);
+  }
+
+  void flush(ShardWriter state) {
+    state.put(table, keys, values);
+    keys.clear();
+    values.clear();
+  }
+
+  /** Applies those changes of some keys that are kept. */
+  void apply(Changes changes, BitSet chosenKeys, IntPredicate kept, ShardWriter state) {
+    written = Scratch.atLeast(written, changes.size());
+    shrunk.clear();
+    chosenKeys.stream()
+        .forEach(key -> {
+          boolean grows = false;
+          for (int change = changes.first[key];
+              change != Changes.NONE;
+              change = changes.next[change]) {
+            if (kept.test(change)) {
+              written[keys.size] = change;
+              keys.addFrom(changes.rows(), changes.rowOf(change));
+              grows |= changes.weights[change] > 0;
+            }
+          }
+          shrunk.set(key, !grows);
+        });
+    oldValues.clear();
+    state.get(table, keys, oldValues);
+    for (int i = 0; i < keys.size; i++) {
+      addValue(
+          Counts.sum(oldCount(i), changes.weights[written[i]], table), changes.matches[written[i]]);
+    }
+    flush(state);
+    releaseEmpty(changes.keys(), shrunk, state);
+  }
+
+  /** Deletes the marks of those of some keys that have no row left. */
+  void releaseEmpty(BytesVector joinKeys, BitSet chosenKeys, ShardWriter state) {
+    BytesVector ignored = new BytesVector();
+    chosenKeys.stream()
+        .filter(key ->
+            state.scan(table, KeyRange.prefixed(joinKeys.bytes(key)), null, 1, ignored, oldValues)
+                == 0)
+        .forEach(key -> {
+          keys.addFrom(joinKeys, key);
+          values.addNull();
+        });
+    state.put(buckets, keys, values);
+    keys.clear();
+    values.clear();
+  }
+
+  private long oldCount(int row) {
+    return oldValues.isNull(row) ? 0 : Varints.read(oldValues.data, oldValues.starts[row]);
+  }
+
+  private void addValue(long count, long matches) {
+    if (count == 0) {
+      values.addNull();
+      return;
+    }
+    values.reserveBytes(2 * Varints.MAX_BYTES);
+    values.addWritten(
+        Varints.write(values.data, Varints.write(values.data, values.used, count), matches)
+            - values.used);
+  }
+}

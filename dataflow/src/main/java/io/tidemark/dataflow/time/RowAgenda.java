@@ -1,0 +1,73 @@
+package io.tidemark.dataflow.time;
+
+import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.dataflow.bytes.KeyTable;
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.codec.Varints;
+import java.util.function.BiConsumer;
+
+/** Has a key for each time and row, so that retracting a row frees its entries at once. */
+public final class RowAgenda extends Agenda {
+  private static final int PAGE_ROWS = 1024;
+
+  private final KeyTable distinct = new KeyTable();
+  private final BytesVector scratch = new BytesVector();
+  private int[] numbers = {};
+  private long[] sums = {};
+
+  public RowAgenda(TableId table) {
+    super(table);
+  }
+
+  @Override
+  public void add(Appointments changes, BytesVector rows, long nowMicros, ShardWriter state) {
+    keys.clear();
+    for (int i = 0; i < changes.size; i++) {
+      int row = changes.rows[i];
+      keys.reserveBytes(Varints.MAX_BYTES + rows.lengths[row]);
+      int at = Varints.write(keys.data, keys.used, changes.times[i]);
+      System.arraycopy(rows.data, rows.starts[row], keys.data, at, rows.lengths[row]);
+      keys.addWritten(at + rows.lengths[row] - keys.used);
+    }
+    numbers = Scratch.atLeast(numbers, keys.size);
+    distinct.clear();
+    distinct.intern(keys, numbers);
+    scratch.clear();
+    state.get(table, distinct.keys(), scratch);
+    sums = Scratch.atLeast(sums, distinct.size());
+    for (int number = 0; number < distinct.size(); number++) {
+      sums[number] = Counts.read(scratch, number);
+    }
+    for (int i = 0; i < changes.size; i++) {
+      sums[numbers[i]] += changes.weights[i];
+    }
+    values.clear();
+    for (int number = 0; number < distinct.size(); number++) {
+      Counts.append(values, sums[number]);
+    }
+    state.put(table, distinct.keys(), values);
+  }
+
+  @Override
+  public void takeDue(long nowMicros, ShardWriter state, BiConsumer<BytesVector, BytesVector> due) {
+    forEachPage(
+        nowMicros,
+        PAGE_ROWS,
+        state,
+        () -> {
+          scratch.clear();
+          for (int row = 0; row < keys.size; row++) {
+            int start = Varints.skip(keys.data, keys.starts[row]);
+            scratch.add(keys.data, start, keys.starts[row] + keys.lengths[row] - start);
+          }
+          due.accept(scratch, values);
+          for (int row = 0; row < keys.size; row++) {
+            values.setNull(row);
+          }
+          state.put(table, keys, values);
+        });
+  }
+}

@@ -1,0 +1,82 @@
+package io.tidemark.dataflow.topn;
+
+import io.tidemark.dataflow.bytes.KeyTable;
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.plan.Rel;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.codec.KeyCodec;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * All rows of a top-N whose input has a unique key, under their partition and that key. A row that
+ * changes its place then stays where it is stored, which costs far less than moving it.
+ */
+public final class Reserve {
+  private static final int PAGE_ROWS = 1024;
+
+  private final TableId table;
+  private final KeyCodec keyCodec;
+  private final KeyTable distinctKeys = new KeyTable();
+  private final BytesVector keys = new BytesVector();
+  private final BytesVector values = new BytesVector();
+  private int[] keyNumbers = {};
+
+  /** Creates a reserve in this ordered table. */
+  public Reserve(Rel.TopN topN, List<Integer> uniqueKey, TableId table) {
+    this.table = table;
+    keyCodec =
+        KeyCodec.of(
+            topN.input().types(),
+            Stream.concat(topN.partition().stream(), uniqueKey.stream()).distinct().toList());
+  }
+
+  void apply(Batch input, PartitionedChanges changes, ShardWriter state) {
+    keys.clear();
+    keyCodec.encode(input.columns(), changes.inputRows, changes.size(), keys);
+    keyNumbers = Scratch.atLeast(keyNumbers, keys.size);
+    distinctKeys.clear();
+    distinctKeys.intern(keys, keyNumbers);
+    values.reset(distinctKeys.size());
+    Arrays.fill(values.nulls, 0, values.size, true);
+    values.hasNulls = true;
+    for (int change = 0; change < changes.size(); change++) {
+      if (changes.weight(change) > 0) {
+        values.nulls[keyNumbers[change]] = false;
+        values.set(
+            keyNumbers[change],
+            changes.data(),
+            changes.start(change),
+            changes.end(change) - changes.start(change));
+      }
+    }
+    state.put(table, distinctKeys.keys(), values);
+  }
+
+  /** Fills a list with a partition's first rows, and returns how many it has in all. */
+  long refill(byte[] partition, long wanted, LeaderList list, ShardWriter state) {
+    list.entries.clear();
+    list.cut = false;
+    long total = 0;
+    byte[] after = null;
+    do {
+      keys.clear();
+      values.clear();
+      total += state.scan(table, KeyRange.prefixed(partition), after, PAGE_ROWS, keys, values);
+      for (int row = 0; row < values.size; row++) {
+        list.offer(values.data, values.starts[row], values.starts[row] + values.lengths[row], 1);
+      }
+      after = keys.size == PAGE_ROWS ? keys.bytes(PAGE_ROWS - 1) : null;
+      if (list.entries.size() > 2 * wanted || after == null) {
+        list.settle(table);
+        list.cutAfter(wanted);
+      }
+    } while (after != null);
+    return total;
+  }
+}

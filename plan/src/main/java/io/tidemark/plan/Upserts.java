@@ -1,0 +1,32 @@
+package io.tidemark.plan;
+
+import io.tidemark.types.SqlType;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The events of an upsert source: its columns, and then those that say where the record lay and
+ * whether it is a tombstone, which has only its key.
+ */
+public final class Upserts {
+  /** Positions after the source's own columns. */
+  public static final int PARTITION = 0;
+
+  public static final int TIME_MILLIS = 1;
+  public static final int OFFSET = 2;
+  public static final int TOMBSTONE = 3;
+
+  public static final List<SqlType> RECORD_TYPES =
+      List.of(SqlType.INTEGER, SqlType.BIGINT, SqlType.BIGINT, SqlType.BOOLEAN);
+
+  private Upserts() {}
+
+  /** Returns whether a relation is an upsert source, whose current rows are stored. */
+  public static boolean feed(Relation relation) {
+    return relation instanceof Relation.Source source && !source.primaryKey().isEmpty();
+  }
+
+  public static List<SqlType> eventTypes(Relation source) {
+    return Stream.concat(source.types().stream(), RECORD_TYPES.stream()).toList();
+  }
+}

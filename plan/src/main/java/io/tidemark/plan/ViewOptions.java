@@ -1,0 +1,43 @@
+package io.tidemark.plan;
+
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The options of a materialized view. */
+public final class ViewOptions {
+  public static final String HISTORY = "history";
+  public static final String AVAILABLE = "available";
+  public static final String SHARD_BY = "shard_by";
+  public static final String ALL_COLUMNS = "all_columns";
+
+  private static final SortedMap<String, List<String>> VALUES =
+      new TreeMap<>(
+          Map.of(
+              HISTORY, List.of("all", AVAILABLE),
+              SHARD_BY, List.of("first_column", ALL_COLUMNS)));
+
+  private ViewOptions() {}
+
+  /**
+   * Returns the options, or throws a {@link SqlException} if one is unknown or has a wrong value.
+   */
+  public static Map<String, String> checked(Map<String, String> options) {
+    options.forEach((name, value) -> {
+      List<String> allowed = VALUES.get(name);
+      if (allowed == null) {
+        throw SqlException.unsupported("the view option " + name);
+      }
+      if (!allowed.contains(value)) {
+        throw new SqlException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "invalid value \"%s\" for option \"%s\": expected %s"
+                .formatted(value, name, String.join(" or ", allowed)));
+      }
+    });
+    return options;
+  }
+}
