@@ -1,0 +1,60 @@
+# The fault checker
+
+## The problem
+
+The simulation runs each node on one thread, with a fake disk and network. It cannot see races
+between threads, the gateway's protocol or real Kafka. The checker was written from the documents
+alone, by a model that had not written or read the engine. The engine was opened only afterwards, to
+plant bugs. [Testing](../docs/testing.md) lists the promises that it checks, and those it does not.
+
+## Choices
+
+None of the alternatives was built.
+
+| question | choice | why |
+| --- | --- | --- |
+| How to cut the network | A TCP proxy, which finds the caller of each connection in `/proc` | Namespaces need privileges. A packet filter that drops one direction also stops the other, for lack of acknowledgements. The price: a dead node's port accepts and closes, instead of refusing. |
+| What Kafka holds | A `read_committed` consumer's record | A producer does not know the fate of events sent during a broker's crash. Lag counts from when that consumer had an event, so it is never overstated. |
+| Writes of unknown outcome | The writer takes a new name after one | Each writer's effects are then a prefix of its writes, and one number for each writer fixes all tables at an epoch. No search through orders is needed. |
+| When the next fault starts | After full health | Two lost disks in a row are not covered. `two-at-once`, `flap` and `forgetful-majority` strike during recoveries. |
+
+## Planted bugs
+
+All ran on two busy cores, at 4,000 events a second.
+
+| bug | the patch | faults | verdict |
+| --- | --- | --- | --- |
+| A replayed batch | After a rollback, partition 0 resumes 10 events before its committed offset. | 2 | Exactly once broken 425 times, Atomic new views 5, Epochs rise 5 (offsets fell). |
+| A stale read | One coordinator, not a majority, confirms an epoch. | 2 | Epochs rise broken 127 times, No lost updates 8. |
+| A skipped fence | Workers take barriers, rows and deltas of any generation, and the log takes such commits. | 8 | Recovery broken: nodes ended by themselves 3 times. The one whose log was read had stopped on storage's own invariant. No wrong answer was served. |
+
+## Runs
+
+The machine had 32 cores and a load average of 85 to 220 from other work. The figures say what the
+checks find when threads are preempted all the time. They say nothing about recovery times.
+
+| commit | clusters | faults | events a second | answers | time limits |
+| --- | --- | --- | --- | --- | --- |
+| 056c253 | 3, 3 and 5 nodes | 80 | 20,000 | **A confirmed transaction was lost, and a refused one took effect.** | Missed. Two runs ended early, unhealthy 60 s after `kill-all`. |
+| d47cc35 | 3, 3 and 5 nodes, no optimizing compiler | 3 | 20,000 | Right. | No cluster caught up after its first fault. |
+| a0f7707 | 3, 3 and 4 nodes | 140 | 5,000 | Right, but for `max_staleness`. | Missed after 4 faults, and freshness reached 9 s between faults. |
+| a0f7707 | 3 nodes, 24 writers each | 5 | 1,000 | Right, but for `max_staleness`. **A node crashed.** | Missed. |
+| c74e025 | the same | 5 | 1,000 | Right. | Freshness missed once, 10 s after the start. |
+| c74e025 | 3 nodes, 8 writers each | 8 | 5,000 | Right. | Ended early, unhealthy 60 s after a fault. |
+
+What they found in the engine:
+
+- Two writes on one gateway could get the same id, and each other's outcomes. It happened once in
+  80 faults, with no failover under way. More writers turned it into a
+  `ConcurrentModificationException` after about a minute, which named the place. c74e025 fixes it.
+- With `max_staleness = '2s'`, answers were up to 19.7 s stale just after the broker returned, and up
+  to 11.5 s after other faults.
+- On starved processors, coordinators elected and deposed leaders for up to a minute.
+
+## Wrong guesses
+
+- That `max_staleness` covers any query. It does not apply to one that reads only system tables, so
+  the first version of that check reported answers that were allowed. The query now also reads a view.
+- That JVMs without the optimizing compiler would recover sooner on few cores. They did not keep up
+  with the load at all, though a change of the engine's balancing came at the same time.
+- That a stall belongs to the fault before it. It then counted the next fault's too.
