@@ -7,6 +7,7 @@ import com.google.common.collect.Streams;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.testkit.PostgresServer;
+import io.tidemark.testkit.RandomQueries;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
@@ -53,7 +54,8 @@ class PostgresAgreementTest {
   }
 
   static Stream<String> generated() {
-    return IntStream.range(0, 1000).mapToObj(seed -> new RandomQueries(seed).query());
+    List<String> tables = List.of("t", "t", "u", "u", "v", "v", "v", "nothing");
+    return IntStream.range(0, 1000).mapToObj(seed -> new RandomQueries(seed, tables).query());
   }
 
   @ParameterizedTest

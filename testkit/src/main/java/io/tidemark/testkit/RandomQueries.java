@@ -1,4 +1,4 @@
-package io.tidemark.sql;
+package io.tidemark.testkit;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -6,16 +6,22 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
-/** Makes nested, correlated queries with one right answer. Every table has columns a and b. */
-final class RandomQueries {
+/**
+ * Makes nested, correlated queries with one right answer. Every table has the numeric columns a and
+ * b, and so has every query.
+ */
+public final class RandomQueries {
   private final Random random;
+  private final List<String> relations;
   private int aliases;
 
-  RandomQueries(long seed) {
+  /** Draws from these relations. One that is listed twice is drawn twice as often. */
+  public RandomQueries(long seed, List<String> relations) {
+    this.relations = relations;
     random = new Random(new SplittableRandom(seed).nextLong());
   }
 
-  String query() {
+  public String query() {
     return query(List.of(), 2);
   }
 
@@ -31,19 +37,52 @@ final class RandomQueries {
         " from " + from + (random.nextInt(4) > 0 ? " where " + condition(visible, depth) : "");
     String first = value(visible, depth);
     String key = column(own);
-    String total = pick("count", "sum", "min", "max") + "(" + column(own) + ")";
-    return switch (random.nextInt(8)) {
-      case 0 -> "select count(*) as a, %s as b%s".formatted(total, rest);
+    String total = total(own);
+    return switch (random.nextInt(11)) {
+      case 0 -> "select %s as a, %s as b%s".formatted(pick("count(*)", total(own)), total, rest);
       case 1 ->
           "select %s as a, %s as b%s group by 1 having %s"
               .formatted(key, total, rest, pick("true", "count(*) > 1", key + " < 3"));
       case 2 -> "select distinct %s as a, %s as b%s".formatted(first, key, rest);
-      case 3 -> "select %s as a, %s as b%s order by 1, 2 limit 2".formatted(first, key, rest);
+      case 3 ->
+          "select %s as a, %s as b%s order by 1%s, 2%s limit %s"
+              .formatted(first, key, rest, direction(), direction(), pick("1", "2", "3 offset 1"));
       case 4 ->
-          "select * from (select %s as a, rank() over (partition by %s order by %s) as b%s) r where b <= 2"
-              .formatted(first, key, column(own), rest);
+          "select * from (select %s as a, %s() over (partition by %s order by %s%s) as b%s) r where b <= 2"
+              .formatted(first, pick("rank", "dense_rank"), key, column(own), direction(), rest);
+      case 5 ->
+          // Rows that tie show the same values, so it does not matter which of them are kept.
+          "select * from (select %1$s as a, row_number() over (partition by %2$s order by %1$s%3$s) as b%4$s) r where b %5$s"
+              .formatted(column(own), key, direction(), rest, pick("= 1", "< 3"));
+      case 6 ->
+          "select distinct on (1) %s as a, %s as b%s order by 1, 2%s"
+              .formatted(key, first, rest, direction());
+      case 7 ->
+          "select %s as a, %s as b%s group by %s"
+              .formatted(total, total(own), rest, pick(key, key + ", " + column(own), text(key)));
       default -> "select %s as a, %s as b%s".formatted(first, value(visible, 0), rest);
     };
+  }
+
+  private String total(List<String> own) {
+    String column = column(own);
+    String filter = random.nextInt(4) == 0 ? " filter (where " + condition(own, 0) + ")" : "";
+    return switch (random.nextInt(9)) {
+      case 0 -> "round(avg(%s)%s, 2)".formatted(column, filter);
+      case 1 -> "length(%s(%s)%s)".formatted(pick("min", "max"), text(column), filter);
+      case 2 -> "(%s(%s > 1)%s)::int".formatted(pick("bool_and", "bool_or"), column, filter);
+      case 3, 4 -> "%s(distinct %s)%s".formatted(pick("count", "sum"), column, filter);
+      default -> "%s(%s)%s".formatted(pick("count", "sum", "min", "max"), column, filter);
+    };
+  }
+
+  private String direction() {
+    return pick("", "", " desc", " nulls first", " desc nulls last");
+  }
+
+  /** Returns a text that is the same for equal numbers, whatever their scale. */
+  private static String text(String column) {
+    return "repeat('word', least(%s, 9)::int)".formatted(column);
   }
 
   private String from(List<String> own, List<String> outer, int depth) {
@@ -53,7 +92,13 @@ final class RandomQueries {
       String kind =
           outer.isEmpty() ? pick("inner", "left", "right", "full") : pick("inner", "left", "right");
       from.append(" %s join %s on ".formatted(kind, table(own, outer, depth)));
-      from.append(earlier).append(" = ").append(column(List.of(own.getLast())));
+      String later = column(List.of(own.getLast()));
+      from.append(
+          switch (random.nextInt(8)) {
+            case 0 -> text(earlier) + " = " + text(later);
+            case 1 -> earlier + (kind.equals("full") ? " + 1 = " : " < ") + later;
+            default -> earlier + " = " + later;
+          });
       if (random.nextBoolean()) {
         from.append(" and ")
             .append(condition(Stream.concat(own.stream(), outer.stream()).toList(), 0));
@@ -67,7 +112,7 @@ final class RandomQueries {
     own.add(alias);
     return depth > 0 && random.nextInt(4) == 0
         ? "(" + query(outer, depth - 1) + ") " + alias
-        : pick("t", "t", "u", "u", "v", "v", "v", "nothing") + " " + alias;
+        : relations.get(random.nextInt(relations.size())) + " " + alias;
   }
 
   private String condition(List<String> tables, int depth) {
