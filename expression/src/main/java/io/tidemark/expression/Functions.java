@@ -55,6 +55,22 @@ public final class Functions {
     return OF_THE_EPOCH.containsKey(name);
   }
 
+  /** Tells whether NULL literals among a call's arguments make it NULL, whatever the others are. */
+  public static boolean isAlwaysNull(Expr.Call call) {
+    List<Expr> arguments = call.arguments();
+    if (arguments.stream().noneMatch(Functions::isNull)) {
+      return false;
+    }
+    if (call.function().equals("in")) {
+      return isNull(arguments.getFirst()) || arguments.stream().skip(1).allMatch(Functions::isNull);
+    }
+    return Library.resolve(call.function(), arguments.stream().map(Expr::type).toList()).strict();
+  }
+
+  private static boolean isNull(Expr expr) {
+    return expr instanceof Expr.Literal literal && literal.text() == null;
+  }
+
   public static boolean canCast(SqlType from, SqlType to, CastContext context) {
     return Coercions.allows(from, to, context);
   }

@@ -235,3 +235,15 @@ select * from (select a, rank() over (order by a) r, rank() over (order by b) q 
 select a, rank() over (order by sum(b)), dense_rank() over (partition by a > 1 order by a) + 1 from t group by a
 select a from t where row_number() over () = 1
 select row_number() from t
+select (select max(s.n::text || v.a) from v) from (values (1.0), (1.00), (null)) s (n) order by s.n::text
+select (select max(s.n::text || w.n) from (values (1.000)) w (n) where w.n = s.n) from (values (1.0)) s (n)
+select n::text from (values (1.0), (1.00)) s (n) where exists (select from v where a = scale(s.n) group by a having count(*) > 0 and a > 1)
+select (select max(date '2030-01-31' + a + i) from v) from (values (interval '1 month'), (interval '30 days')) s (i) order by 1
+select (select count(*) from v where s.x::text = '-0') from (values (0::float8), ('-0'::float8)) s (x) order by 1
+select (select 6 / t.b from t where t.a = s.a and t.c = 'y') from (values (1), (2)) s (a) order by a
+select (select sum(6 / t.b) from t where t.a = s.a) from (values (1), (2)) s (a) order by a
+select a from t where a / 0 = null
+select a from t where null in (a / b) or not null > 1 / b + null
+select b from t where a / b is not null group by b having null is not null
+select count(*) from t where 1 / b = 1 and null
+select scale(round(1.5, 5000)), scale(trunc(a, 20000)), round(('6' || repeat('0', 2100))::numeric, -2101) > 0, round(1e2100, -2101) from v

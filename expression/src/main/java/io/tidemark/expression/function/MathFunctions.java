@@ -20,7 +20,6 @@ final class MathFunctions {
   private static final List<SqlType> ONE_FLOAT = List.of(DOUBLE);
   private static final List<SqlType> TWO_FLOATS = List.of(DOUBLE, DOUBLE);
   private static final List<SqlType> ONE_NUMERIC = List.of(NUMERIC);
-  private static final int MAX_ROUNDING_DIGITS = 2000;
 
   private MathFunctions() {}
 
@@ -118,7 +117,7 @@ final class MathFunctions {
   }
 
   private static BigDecimal round(BigDecimal value, long digits, RoundingMode mode) {
-    return value.setScale(Math.clamp(digits, -MAX_ROUNDING_DIGITS, MAX_ROUNDING_DIGITS), mode);
+    return value.setScale(Math.clamp(digits, -Decimals.MAX_INTEGER_DIGITS - 1, Decimals.MAX_SCALE), mode);
   }
 
   private static BigDecimal squareRoot(BigDecimal value) {

@@ -111,6 +111,11 @@ public final class Nodes {
     };
   }
 
+  /** Returns the expressions of a whole plan. */
+  public static Stream<Expr> allExpressions(Node node) {
+    return Stream.concat(expressions(node), inputs(node).stream().flatMap(Nodes::allExpressions));
+  }
+
   /** Returns the columns of enclosing queries that a plan reads. */
   public static Set<ColumnRef> correlations(Node node) {
     Set<ColumnRef> free = Exprs.columns(expressions(node).toList());

@@ -1,6 +1,7 @@
 package io.tidemark.sql.optimize;
 
 import io.tidemark.expression.Evaluator;
+import io.tidemark.expression.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.logical.Exprs;
@@ -26,6 +27,7 @@ public final class ConstantFolding {
       case Expr.Call call when call.function().equals(Exprs.AND) -> connect(call, Exprs.FALSE);
       case Expr.Call call when call.function().equals(Exprs.OR) -> connect(call, Exprs.TRUE);
       case Expr.Call call when !SessionFunctions.isImmutable(call.function()) -> call;
+      case Expr.Call call when Functions.isAlwaysNull(call) -> Exprs.nullOf(call.type());
       case Expr.Call _, Expr.Cast _ -> evaluate(folded);
     };
   }

@@ -18,7 +18,7 @@ final class PredicatePushdown {
 
   /** Returns a plan for the rows of the node that meet the conditions. */
   static Node push(Node node, List<Expr> given) {
-    List<Expr> conditions = Exprs.conjuncts(given);
+    List<Expr> conditions = simplified(given);
     return switch (node) {
       case Node.Scan _, Node.Values _ -> Nodes.filter(node, conditions);
       case Node.Filter filter ->
@@ -38,6 +38,14 @@ final class PredicatePushdown {
               conditions.stream().filter(c -> !PlaceBounds.isUpperBound(rank, c)).toList(),
               c -> Exprs.readsOnly(c, rank.partition()));
     };
+  }
+
+  /** A condition that never holds replaces the others, so that none of them can fail. */
+  private static List<Expr> simplified(List<Expr> given) {
+    List<Expr> conditions = Exprs.conjuncts(given);
+    return conditions.stream().anyMatch(Expr.Literal.class::isInstance)
+        ? List.of(Exprs.FALSE)
+        : conditions;
   }
 
   private static Node through(Node node, List<Expr> conditions, Predicate<Expr> passes) {

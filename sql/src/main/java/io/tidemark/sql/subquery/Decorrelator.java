@@ -30,19 +30,24 @@ import java.util.stream.Stream;
  */
 final class Decorrelator {
   private final Node outer;
+  private final Node whole;
+  private final boolean divides;
   private final List<ColumnRef> correlated;
   private final ColumnIds ids;
 
-  Decorrelator(Node outer, Node subquery, ColumnIds ids) {
-    this.outer = outer;
+  Decorrelator(Correlation correlation, ColumnIds ids) {
+    this.outer = correlation.outer();
+    this.whole = correlation.subquery();
+    this.divides =
+        Nodes.allExpressions(whole).anyMatch(e -> Exprs.anyMatch(e, Decorrelator::mayDivideByZero));
     this.correlated =
-        List.copyOf(Sets.intersection(Nodes.correlations(subquery), Nodes.columns(outer)));
+        List.copyOf(Sets.intersection(Nodes.correlations(whole), Nodes.columns(outer)));
     this.ids = ids;
   }
 
   /** Keeps the outer rows for which the subquery has a row (SEMI) or has none (ANTI). */
-  Node semiJoin(JoinKind kind, Node subquery) {
-    Node input = subquery;
+  Node semiJoin(JoinKind kind) {
+    Node input = whole;
     List<Expr> conditions = List.of();
     // Conditions at the top can be the join's own, whatever their form.
     while (isCorrelated(input)) {
@@ -63,8 +68,8 @@ final class Decorrelator {
   }
 
   /** Adds the columns of a subquery that {@link Nodes#isOneRow} to each outer row. */
-  Node attach(Node subquery) {
-    return attach(new Keyed(outer, correlated), subquery);
+  Node attach() {
+    return attach(new Keyed(outer, correlated), whole);
   }
 
   private Node attach(Keyed rows, Node subquery) {
@@ -126,7 +131,7 @@ final class Decorrelator {
 
   /**
    * Where a filter equates every outer column with a value of its input, those values serve as the
-   * keys, and the outer query is not computed a second time.
+   * keys, and the outer query is not computed a second time. That computes the subquery for keys that no outer row has too, so a division by a column rules it out.
    */
   private Keyed flattenFilter(Node.Filter filter) {
     List<Expr> conditions = new ArrayList<>(Exprs.conjuncts(filter.conditions()));
@@ -146,11 +151,17 @@ final class Decorrelator {
         }
       }
     }
-    if (keys.size() < correlated.size() || isCorrelated(filter.input())) {
+    if (divides || keys.size() < correlated.size() || isCorrelated(filter.input())) {
       return over(flatten(filter.input()), in -> new Node.Filter(in.node(), filter.conditions()));
     }
     Keyed input = new Keyed(Nodes.extend(filter.input(), keys), List.copyOf(keys.keySet()));
     return over(input, in -> new Node.Filter(in.node(), conditions));
+  }
+
+  private static boolean mayDivideByZero(Expr expr) {
+    return expr instanceof Expr.Call call
+        && Set.of("/", "%", "mod", "div").contains(call.function())
+        && !Exprs.isConstant(call.arguments().getLast());
   }
 
   private static Optional<Expr> equatedValue(

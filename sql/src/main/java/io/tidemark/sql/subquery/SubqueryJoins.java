@@ -80,7 +80,7 @@ public final class SubqueryJoins {
         };
     if (rows != null) {
       JoinKind kind = negated ? JoinKind.ANTI : JoinKind.SEMI;
-      node = new Decorrelator(node, rows, ids).semiJoin(kind, rows);
+      node = new Decorrelator(Correlation.of(node, rows, ids), ids).semiJoin(kind);
     }
     return rows != null;
   }
@@ -144,7 +144,7 @@ public final class SubqueryJoins {
   }
 
   private void attach(Node oneRow) {
-    node = new Decorrelator(node, oneRow, ids).attach(oneRow);
+    node = new Decorrelator(Correlation.of(node, oneRow, ids), ids).attach();
     Nodes.checkSize(node);
   }
 }

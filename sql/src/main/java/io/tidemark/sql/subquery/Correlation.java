@@ -1,0 +1,56 @@
+package io.tidemark.sql.subquery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.sql.logical.ColumnIds;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.Nodes;
+import io.tidemark.types.SqlType;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/** A subquery and its outer rows, such that equal outer values give the same answer. */
+record Correlation(Node outer, Node subquery) {
+  /**
+   * A subquery runs once for outer values that are equal, but it may tell 1.0 from 1.00 or a day
+   * from 24 hours. Where it does more with such a value than compare it, it gets the value as text.
+   */
+  static Correlation of(Node outer, Node subquery, ColumnIds ids) {
+    Set<ColumnRef> outerColumns = Nodes.columns(outer);
+    Map<ColumnRef, Expr> spelled = new LinkedHashMap<>();
+    Map<ColumnRef, Expr> readBack = new LinkedHashMap<>();
+    for (ColumnRef column : Nodes.correlations(subquery)) {
+      if (outerColumns.contains(column)
+          && hasSeveralForms(column.type())
+          && Nodes.allExpressions(subquery).anyMatch(expr -> observes(expr, column))) {
+        ColumnRef text = ids.next(SqlType.TEXT);
+        spelled.put(text, new Expr.Cast(column, SqlType.TEXT));
+        readBack.put(column, new Expr.Cast(text, column.type()));
+      }
+    }
+    return new Correlation(
+        Nodes.extend(outer, spelled),
+        Nodes.mapExpressions(subquery, expr -> Exprs.substitute(expr, readBack)));
+  }
+
+  private static boolean hasSeveralForms(SqlType type) {
+    return switch (type.kind()) {
+      case NUMERIC -> type.scale() == SqlType.ANY;
+      case REAL, DOUBLE, INTERVAL -> true;
+      case ARRAY -> hasSeveralForms(requireNonNull(type.element()));
+      default -> false;
+    };
+  }
+
+  private static boolean observes(Expr expr, ColumnRef column) {
+    boolean compares =
+        expr instanceof Expr.Call call && (Exprs.isComparison(call) || Exprs.isEquality(call));
+    return expr.equals(column)
+        || expr.children().stream()
+            .anyMatch(child -> !(compares && child.equals(column)) && observes(child, column));
+  }
+}
