@@ -1,7 +1,8 @@
 package io.tidemark.systemtests.sql;
 
 import java.sql.Connection;
-import java.sql.JDBCType;
+import org.postgresql.core.Oid;
+import org.postgresql.jdbc.PgResultSet;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -16,13 +17,8 @@ sealed interface Answer {
   /** The values as the server spells them, with "NULL" for null. A write has one: its count. */
   record Rows(List<String> types, List<List<String>> rows) implements Answer {
     /** Returns the rows in a fixed order, and with 1.0 for 1.00: equal rows may show either. */
-    Rows canonical() {
-      return new Rows(
-          types,
-          rows.stream()
-              .map(row -> row.stream().map(Rows::withoutTrailingZeros).toList())
-              .sorted(Comparator.comparing(List::toString))
-              .toList());
+    Answer canonical() {
+      return new Rows(types, rows.stream().map(row -> row.stream().map(Rows::withoutTrailingZeros).toList()).toList()).sorted();
     }
 
     private static String withoutTrailingZeros(String value) {
@@ -31,6 +27,13 @@ sealed interface Answer {
   }
 
   record Failure(String state, String message) implements Answer {}
+
+  /** Returns this answer with its rows in a fixed order. */
+  default Answer sorted() {
+    return this instanceof Rows(var types, var rows)
+        ? new Rows(types, rows.stream().sorted(Comparator.comparing(List::toString)).toList())
+        : this;
+  }
 
   /** Returns whether the statement is outside the supported SQL or its documented limits. */
   default boolean isRefusal() {
@@ -50,7 +53,7 @@ sealed interface Answer {
   private static Rows read(ResultSet result) throws SQLException {
     List<String> types = new ArrayList<>();
     for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-      types.add(JDBCType.valueOf(result.getMetaData().getColumnType(column)).getName());
+      types.add(Oid.toString(result.unwrap(PgResultSet.class).getColumnOID(column)));
     }
     List<List<String>> rows = new ArrayList<>();
     while (result.next()) {

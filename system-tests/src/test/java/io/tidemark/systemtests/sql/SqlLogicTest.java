@@ -103,12 +103,10 @@ class SqlLogicTest {
   }
 
   private static Object comparable(LogicCase each, Answer answer) {
-    return switch (answer) {
-      case Answer.Failure failure -> failure.state();
-      case Answer.Rows(var types, var rows) ->
-          List.of(
-              types, each.isOrdered() ? rows : rows.stream().map(List::toString).sorted().toList());
-    };
+    if (answer instanceof Answer.Failure failure) {
+      return failure.state();
+    }
+    return each.isOrdered() ? answer : answer.sorted();
   }
 
   private int total(Verdict verdict) {
