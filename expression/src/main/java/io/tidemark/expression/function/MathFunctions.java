@@ -117,7 +117,8 @@ final class MathFunctions {
   }
 
   private static BigDecimal round(BigDecimal value, long digits, RoundingMode mode) {
-    return value.setScale(Math.clamp(digits, -Decimals.MAX_INTEGER_DIGITS - 1, Decimals.MAX_SCALE), mode);
+    return value.setScale(
+        Math.clamp(digits, -Decimals.MAX_INTEGER_DIGITS - 1, Decimals.MAX_SCALE), mode);
   }
 
   private static BigDecimal squareRoot(BigDecimal value) {

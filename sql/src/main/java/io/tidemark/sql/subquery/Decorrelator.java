@@ -131,7 +131,8 @@ final class Decorrelator {
 
   /**
    * Where a filter equates every outer column with a value of its input, those values serve as the
-   * keys, and the outer query is not computed a second time. That computes the subquery for keys that no outer row has too, so a division by a column rules it out.
+   * keys, and the outer query is not computed a second time. That computes the subquery for keys
+   * that no outer row has too, so a division by a column rules it out.
    */
   private Keyed flattenFilter(Node.Filter filter) {
     List<Expr> conditions = new ArrayList<>(Exprs.conjuncts(filter.conditions()));

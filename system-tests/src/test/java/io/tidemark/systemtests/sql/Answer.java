@@ -1,8 +1,6 @@
 package io.tidemark.systemtests.sql;
 
 import java.sql.Connection;
-import org.postgresql.core.Oid;
-import org.postgresql.jdbc.PgResultSet;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -11,6 +9,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.postgresql.core.Oid;
+import org.postgresql.jdbc.PgResultSet;
 
 /** What a server says to a statement. */
 sealed interface Answer {
@@ -18,7 +18,12 @@ sealed interface Answer {
   record Rows(List<String> types, List<List<String>> rows) implements Answer {
     /** Returns the rows in a fixed order, and with 1.0 for 1.00: equal rows may show either. */
     Answer canonical() {
-      return new Rows(types, rows.stream().map(row -> row.stream().map(Rows::withoutTrailingZeros).toList()).toList()).sorted();
+      return new Rows(
+              types,
+              rows.stream()
+                  .map(row -> row.stream().map(Rows::withoutTrailingZeros).toList())
+                  .toList())
+          .sorted();
     }
 
     private static String withoutTrailingZeros(String value) {

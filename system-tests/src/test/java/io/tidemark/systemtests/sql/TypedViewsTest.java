@@ -1,16 +1,17 @@
 package io.tidemark.systemtests.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.sql.Connection;
-import java.sql.SQLException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,8 +31,10 @@ class TypedViewsTest {
       select * from (select x, y, rank() over (partition by x order by y desc) as r from t) s where r < 3
       (select x from t except select y from t) union all (select x from t order by x limit 2)
       """;
-  private static final String EXTREMES = "select x, min(y) as least, max(y) as most from t group by x\n";
-  private static final String SUMS = "select x, sum(y) as total, avg(y) as mean, sum(distinct y) as once from t group by x\n";
+  private static final String EXTREMES =
+      "select x, min(y) as least, max(y) as most from t group by x\n";
+  private static final String SUMS =
+      "select x, sum(y) as total, avg(y) as mean, sum(distinct y) as once from t group by x\n";
 
   private static Servers servers;
 
@@ -66,22 +69,29 @@ class TypedViewsTest {
           """)
   void viewsKeepValuesExactly(String type, String aggregates, String values) throws SQLException {
     List<String> views =
-        (ORDERED + (aggregates.equals("order") ? "" : EXTREMES) + (aggregates.equals("sums") ? SUMS : ""))
+        (ORDERED
+                + (aggregates.equals("order") ? "" : EXTREMES)
+                + (aggregates.equals("sums") ? SUMS : ""))
             .lines()
             .toList();
     List<String> literals =
-        Stream.concat(Stream.of(values.split(";", -1)).map(value -> "'" + value + "'"), Stream.of("null"))
+        Stream.concat(
+                Stream.of(values.split(";", -1)).map(value -> "'" + value + "'"), Stream.of("null"))
             .toList();
     Random random = new Random(1);
     Supplier<String> value = () -> literals.get(random.nextInt(literals.size()));
     try (Connection oracle = servers.postgres().connect();
         Connection gateway = servers.cluster().connect(0)) {
       Consumer<String> agree =
-          sql -> assertThat(Answer.of(gateway, sql).sorted()).as(sql).isEqualTo(Answer.of(oracle, sql).sorted());
+          sql ->
+              assertThat(Answer.of(gateway, sql).sorted())
+                  .as(sql)
+                  .isEqualTo(Answer.of(oracle, sql).sorted());
       agree.accept("drop table if exists t cascade");
       agree.accept("create table t (x %1$s, y %1$s)".formatted(type));
       for (int i = 0; i < views.size(); i++) {
-        assertThat(Answer.of(gateway, "create materialized view v%d as %s".formatted(i, views.get(i))))
+        assertThat(
+                Answer.of(gateway, "create materialized view v%d as %s".formatted(i, views.get(i))))
             .isInstanceOf(Answer.Rows.class);
       }
       for (int step = 0; step < STEPS; step++) {

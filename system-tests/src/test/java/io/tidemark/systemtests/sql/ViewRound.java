@@ -178,7 +178,8 @@ final class ViewRound {
         Answer.Rows expected = (Answer.Rows) Answer.of(oracle, query);
         Answer actual = patiently(() -> Answer.of(gateway, query));
         tally.count(expected.rows().isEmpty() ? "empty results" : "results with rows");
-        if (!(actual instanceof Answer.Rows rows && rows.canonical().equals(expected.canonical()))) {
+        if (!(actual instanceof Answer.Rows rows
+            && rows.canonical().equals(expected.canonical()))) {
           tally.disagreements.add(
               "%s%n%s%nholds    %s%nand not %s"
                   .formatted(story(), views.remove(view), actual, expected));
