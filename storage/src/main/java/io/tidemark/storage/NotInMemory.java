@@ -1,6 +1,6 @@
 package io.tidemark.storage;
 
-/** A reader from {@link ShardReader#inMemory} would have had to read the disk. */
+/** A reader from {@link ShardReader#inMemory} would have had to wait, as a rule for the disk. */
 public final class NotInMemory extends RuntimeException {
   /** It has no stack trace and cannot be changed, so all threads share it. */
   @SuppressWarnings("StaticAssignmentOfThrowable")

@@ -28,7 +28,8 @@ public interface ShardReader {
 
   /**
    * Returns a reader of the same epoch for threads that must not block. Where this one would read
-   * the disk, it throws {@link NotInMemory}, perhaps after appending to the vectors.
+   * the disk, or wait long for a writer, it throws {@link NotInMemory}, perhaps after appending to
+   * the vectors.
    */
   default ShardReader inMemory() {
     return this;

@@ -2,7 +2,8 @@ package io.tidemark.storage;
 
 import io.tidemark.runtime.Platform;
 import io.tidemark.storage.node.Limits;
-import io.tidemark.storage.node.NodeStore;
+import io.tidemark.storage.node.StoreOpener;
+import java.util.function.Supplier;
 
 /** Opens stores. */
 public final class Stores {
@@ -15,6 +16,11 @@ public final class Stores {
    * @throws StorageFailure if the disk cannot be read or written
    */
   public static Store open(Platform platform, long memoryBudgetBytes) {
-    return NodeStore.open(platform, Limits.of(memoryBudgetBytes));
+    return opener(platform, memoryBudgetBytes).get();
+  }
+
+  /** Returns a way to {@link #open} the store each time that it has failed, without new threads. */
+  public static Supplier<Store> opener(Platform platform, long memoryBudgetBytes) {
+    return new StoreOpener(platform, Limits.of(memoryBudgetBytes));
   }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.storage.node.Limits;
-import io.tidemark.storage.node.NodeStore;
+import io.tidemark.storage.node.StoreOpener;
 import io.tidemark.types.Stamp;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,8 +40,8 @@ class ConcurrentReadsTest {
     Limits limits = new Limits(memoryBytes, 16 << 10, 0);
     try (SystemPlatform here = TestNode.realPlatform(folder, "here");
         SystemPlatform there = TestNode.realPlatform(folder, "there");
-        Store store = NodeStore.open(here, limits);
-        Store spare = NodeStore.open(there, limits);
+        Store store = new StoreOpener(here, limits).get();
+        Store spare = new StoreOpener(there, limits).get();
         ExecutorService threads = Executors.newCachedThreadPool()) {
       Shard shard = store.create(0);
       List<Future<?>> readers =

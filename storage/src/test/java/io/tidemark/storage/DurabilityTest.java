@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.runtime.Disk;
+import io.tidemark.storage.file.FileKind;
 import io.tidemark.types.Stamp;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -74,6 +76,108 @@ class DurabilityTest extends StoreStory {
 
     node.machine.restart();
     assertThat(stockOf("lamp")).isEqualTo("5");
+  }
+
+  @Test
+  void whatAKilledProcessLeftInTheCacheIsDurableOnceTheStoreIsOpen() {
+    commit();
+    Rows.put(shard(), STOCK, "lamp", "x".repeat(2 << 20));
+    Stamp head = seal().stamp();
+    settle();
+    node.machine.kill();
+    node.machine.start();
+    assertThat(shard().head()).isEqualTo(head);
+    node.machine.crash();
+    node.machine.start();
+    assertThat(shard().head()).isEqualTo(head);
+  }
+
+  @Test
+  void aStoreThatIsOpenedAfterAFailedSyncBuildsOnlyOnWhatIsDurable() {
+    commit();
+    Rows.put(shard(), STOCK, "lamp", "5");
+    seal();
+    settle();
+    node.machine.disk().failSyncs(true);
+    assertThat(node.sync()).isFalse();
+    node.machine.disk().failSyncs(false);
+    node.machine.kill();
+    node.machine.start();
+    Stamp head = commit();
+    node.machine.crash();
+    node.machine.start();
+    assertThat(shard().head()).isEqualTo(head);
+  }
+
+  @Test
+  void pagesThatAFailedSyncLeftInTheCacheAreWrittenAgain() {
+    commit();
+    Rows.put(shard(), STOCK, "lamp", "x".repeat(2 << 20));
+    Stamp head = seal().stamp();
+    settle();
+    Disk folder = node.machine.platform().disk().folder("shards");
+    node.machine.disk().failSyncs(true);
+    try (Disk.File log = folder.open(FileKind.LOG.fileName(FileKind.LOG.list(folder).last()))) {
+      assertThatThrownBy(log::sync).isInstanceOf(UncheckedIOException.class);
+    }
+    node.machine.disk().failSyncs(false);
+    node.machine.kill();
+    node.machine.start();
+    node.machine.crash();
+    node.machine.start();
+    assertThat(shard().head()).isEqualTo(head);
+  }
+
+  @Test
+  void aStoreRecoversOnceItsDiskHasRoomAgainWhereverItFilledUp() {
+    commit();
+    for (int room = 0; room < 300_000; room += 7000) {
+      node.machine.disk().setCapacity(node.machine.disk().usedBytes() + room);
+      String synced = stockOf("item 0");
+      for (boolean works = true; works; ) {
+        String value = shard().head() + "x".repeat(50);
+        Rows.putAll(shard(), STOCK, Rows.keys(500 + (int) shard().head().epoch() * 20), _ -> value);
+        Stamp stamp = seal().stamp();
+        works = node.sync();
+        if (works) {
+          synced = value;
+          node.store.retain(new Retention(stamp, stamp.epoch(), new long[0], _ -> false));
+        }
+      }
+      Stamp unsynced = shard().head();
+      node.machine.restart();
+      node.machine.disk().setCapacity(Long.MAX_VALUE);
+      node.machine.restart();
+      shard().rollBackTo(unsynced.epoch() - 1);
+      assertThat(stockOf("item 0")).isEqualTo(synced);
+      commit();
+    }
+  }
+
+  @Test
+  void oneDamagedByteInTheManifestLosesNothing() {
+    Stamp head = commit();
+    node.machine.disk().flipByte("shards/manifest", 0);
+    node.machine.restart();
+    assertThat(shard().head()).isEqualTo(head);
+  }
+
+  @Test
+  void theFilesOfADestroyedManifestStayUntilEpochsCommitAgain() {
+    Rows.put(shard(), STOCK, "lamp", "x".repeat(10_000));
+    commit();
+    node.machine.platform().disk().folder("shards").replace("manifest", new byte[40]);
+    node.machine.restart();
+    node.machine.restart();
+    assertThat(node.store.shards().isEmpty()).isTrue();
+    node.store.create(0);
+    commit();
+    settle();
+    assertThat(node.machine.disk().usedBytes()).isGreaterThan(10_000);
+
+    commit();
+    settle();
+    assertThat(node.machine.disk().usedBytes()).isLessThan(1000);
   }
 
   @Test

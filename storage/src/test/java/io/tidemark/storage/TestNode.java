@@ -4,7 +4,7 @@ import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.storage.node.Limits;
-import io.tidemark.storage.node.NodeStore;
+import io.tidemark.storage.node.StoreOpener;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import java.nio.file.Path;
@@ -21,7 +21,8 @@ public final class TestNode {
   TestNode(Simulation simulation, String name, Limits limits) {
     this.simulation = simulation;
     machine =
-        simulation.addNode(new NodeId(name), platform -> store = NodeStore.open(platform, limits));
+        simulation.addNode(
+            new NodeId(name), platform -> store = new StoreOpener(platform, limits).get());
     machine.start();
   }
 

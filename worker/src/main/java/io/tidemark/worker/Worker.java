@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,6 +57,7 @@ public final class Worker {
   private final Platform platform;
   private final Network network;
   private final Settings settings;
+  private final Supplier<Store> storeOpener;
   private final Loop control;
   private final Loop copyLoop;
   private final List<Lane> lanes;
@@ -85,6 +87,7 @@ public final class Worker {
     this.platform = platform;
     this.network = platform.network();
     this.settings = settings;
+    storeOpener = Stores.opener(platform, settings.storeBytes());
     control = platform.newLoop("worker");
     copyLoop = platform.newLoop("copy");
     utilisation = new Utilisation(platform.clock());
@@ -323,7 +326,7 @@ public final class Worker {
   private void openStore() {
     copyLoop.execute(() -> {
       try {
-        Store opened = Stores.open(platform, settings.storeBytes());
+        Store opened = storeOpener.get();
         control.execute(() -> serve(opened));
       } catch (StorageFailure | UncheckedIOException e) {
         control.execute(() -> {

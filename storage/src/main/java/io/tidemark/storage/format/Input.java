@@ -11,6 +11,8 @@ public final class Input {
   /** Has nothing to read, so all threads can share it. */
   public static final Input EMPTY = new Input(new byte[0], 0, 0);
 
+  private static final int MAX_ONE_BYTE = Byte.MAX_VALUE;
+
   final byte[] data;
   int at;
   private final int end;
@@ -39,7 +41,12 @@ public final class Input {
 
   public long number() {
     long value = Varints.read(data, at);
-    at = Varints.skip(data, at);
+    // A branch is predicted, where the next read would have to wait for a computed length.
+    if (value >= -1 && value <= MAX_ONE_BYTE) {
+      at++;
+    } else {
+      at = Varints.skip(data, at);
+    }
     return value;
   }
 

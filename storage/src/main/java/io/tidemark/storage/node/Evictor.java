@@ -22,7 +22,7 @@ final class Evictor {
   private static final int ROW_BYTES_PER_PINNED_BYTE = 32;
 
   /** A copy is cut to this share of the average, and then grows as far past the average. */
-  private static final double KEPT_SHARE = Double.parseDouble(System.getProperty("kept", "0.5"));
+  private static final double KEPT_SHARE = 0.5;
 
   private final Budget budget;
   private final NodeFiles files;

@@ -10,13 +10,11 @@ import io.tidemark.storage.Store;
 import io.tidemark.storage.Usage;
 import io.tidemark.storage.file.Base;
 import io.tidemark.storage.file.LostFiles;
-import io.tidemark.storage.format.UnknownFormat;
 import io.tidemark.storage.memory.Budget;
 import io.tidemark.storage.shard.Holdings;
 import io.tidemark.storage.shard.ShardState;
 import io.tidemark.storage.shard.Size;
 import io.tidemark.types.Stamp;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -29,7 +27,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The store of one node. */
-public final class NodeStore implements Store {
+final class NodeStore implements Store {
   private static final Duration SWEEP_DELAY = Duration.ofSeconds(1);
   private static final long BYTES_PER_LOADER = 32 << 20;
   private static final int SEGMENTS_PER_LOADER = 128;
@@ -53,17 +51,18 @@ public final class NodeStore implements Store {
 
   private boolean closed;
 
-  private NodeStore(Platform platform, Limits limits) {
-    logLoop = platform.newLoop("store-log");
-    bulkLoop = platform.newBulkLoop("store-compactor");
+  NodeStore(StoreOpener opener) {
+    Platform platform = opener.platform;
+    Limits limits = opener.limits;
+    logLoop = opener.loop("store-log");
+    bulkLoop = opener.bulkLoop("store-compactor");
     budget = new Budget(limits.memoryBytes());
     files = new NodeFiles(platform.disk().folder("shards"), logLoop, budget);
     lostFiles = new LostFiles(files.folder);
     firstLogPosition = files.log.end();
     checkpointer = new Checkpointer(files);
     // Writers wait for eviction, so it does not yield to them.
-    evictor =
-        new Evictor(budget, files, checkpointer, () -> copies, platform.newLoop("store-evictor"));
+    evictor = new Evictor(budget, files, checkpointer, () -> copies, opener.loop("store-evictor"));
     compactor =
         new Compactor(
             files,
@@ -71,17 +70,6 @@ public final class NodeStore implements Store {
             bulkLoop,
             () -> copies,
             new LogAllowance(limits, platform.clock()));
-  }
-
-  /** See {@link Stores#open}. */
-  public static Store open(Platform platform, Limits limits) {
-    try {
-      NodeStore store = new NodeStore(platform, limits);
-      store.restart(platform);
-      return store;
-    } catch (UncheckedIOException | UnknownFormat e) {
-      throw new StorageFailure("the store cannot be opened: " + e.getMessage(), e);
-    }
   }
 
   @Override
@@ -193,12 +181,13 @@ public final class NodeStore implements Store {
     listCopies();
   }
 
-  private void restart(Platform platform) {
+  /** Loads the copies, or closes the store and throws. */
+  void restart(StoreOpener opener) {
     int stored = files.manifest.bases().stream().mapToInt(base -> base.segments().size()).sum();
     long wanted = Math.max(files.log.bytes() / BYTES_PER_LOADER, stored / SEGMENTS_PER_LOADER);
     List<Loop> loaders = new ArrayList<>(List.of(logLoop));
     while (loaders.size() < Math.min(MAX_LOADERS, wanted)) {
-      loaders.add(platform.newLoop("store-loader-" + loaders.size()));
+      loaders.add(opener.loop("store-loader-" + loaders.size()));
     }
     try {
       new Restart(this, new Crew(loaders)).load();

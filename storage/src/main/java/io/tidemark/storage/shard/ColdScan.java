@@ -48,7 +48,7 @@ final class ColdScan {
     Key from = start.firstKey(id);
     Merge merge =
         new Merge(id)
-            .add(new Records(this::readMemory, 0))
+            .add(new Records(() -> readMemory(mayBlock), 0))
             .addFrom(stack, epoch.number(), from, mayBlock);
     boolean started = from == null;
     for (int count = 0; count < limit && merge.next() && !stackChanged; ) {
@@ -62,11 +62,11 @@ final class ColdScan {
     return !stackChanged;
   }
 
-  private @Nullable Input readMemory() {
+  private @Nullable Input readMemory(boolean mayBlock) {
     if (scan.isFinished()) {
       return null;
     }
-    long ticket = tables.beginRead(epoch);
+    long ticket = tables.beginRead(epoch, mayBlock);
     try {
       Table table = tables.find(id);
       if (table == null || tables.stack != stack) {

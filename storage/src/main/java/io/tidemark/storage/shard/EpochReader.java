@@ -42,7 +42,7 @@ class EpochReader implements ShardReader {
     for (int next = 0; next < keys.size; ) {
       Stack stack = null;
       IntStream.Builder misses;
-      long ticket = tables.beginRead(epoch);
+      long ticket = tables.beginRead(epoch, mayBlock);
       try {
         Table table = tables.find(id);
         if (table == null) {
@@ -87,7 +87,7 @@ class EpochReader implements ShardReader {
     int first = keys.size;
     while (keys.size - first < limit && !scan.isFinished()) {
       Stack stack;
-      long ticket = tables.beginRead(epoch);
+      long ticket = tables.beginRead(epoch, mayBlock);
       try {
         Table table = tables.find(id);
         if (table == null) {

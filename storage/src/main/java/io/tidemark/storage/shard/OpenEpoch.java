@@ -33,8 +33,6 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
   private static final int WHOLE = -2;
   private static final int USUAL_ROW_BYTES = 24;
 
-  private static final boolean SENDS_WHOLE = !Boolean.getBoolean("patches");
-
   private final Output delta = new Output();
   private final Residency residency;
 
@@ -166,7 +164,7 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
         && (old == Row.NONE || Words.equal(Row.value(old), values.data, start, length))) {
       return;
     }
-    boolean wasCold = SENDS_WHOLE && table.isPartial && Row.version(old) < tables.diskMark;
+    boolean wasCold = table.isPartial && Row.version(old) < tables.diskMark;
     long row = table.change(slot, probes.key(), old, length, tables.undo);
     delta.bytes(Row.key(row), Row.keyLength(row));
     if (wasCold) {

@@ -1,6 +1,7 @@
 package io.tidemark.storage.shard;
 
 import io.tidemark.storage.EpochGone;
+import io.tidemark.storage.NotInMemory;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.memory.Memory;
@@ -31,6 +32,9 @@ final class Tables {
     void apply(int slot, Key key, long position);
   }
 
+  /** About 50 microseconds, which is a few times what a running writer excludes readers for. */
+  private static final int MAX_SPINS = 2000;
+
   final int shard;
   final Memory memory;
   final UndoLog undo;
@@ -60,7 +64,22 @@ final class Tables {
 
   /** Takes the shared lock, and returns what {@link #endRead} needs. */
   long beginRead(Epoch epoch) {
-    long ticket = lock.readLock();
+    return beginRead(epoch, true);
+  }
+
+  /** A reader that must not block gives up on a writer that has lost its processor. */
+  long beginRead(Epoch epoch, boolean mayBlock) {
+    long ticket = lock.tryReadLock();
+    for (int spins = 0; ticket == 0 && spins < MAX_SPINS; spins++) {
+      Thread.onSpinWait();
+      ticket = lock.tryReadLock();
+    }
+    if (ticket == 0) {
+      if (!mayBlock) {
+        throw NotInMemory.INSTANCE;
+      }
+      ticket = lock.readLock();
+    }
     if (closed || epoch.gone) {
       lock.unlockRead(ticket);
       throw new EpochGone("this copy of shard %d no longer holds %s".formatted(shard, epoch.stamp));

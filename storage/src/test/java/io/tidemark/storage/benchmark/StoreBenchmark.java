@@ -11,7 +11,6 @@ import io.tidemark.storage.Stores;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.TestNode;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -33,12 +32,8 @@ public final class StoreBenchmark {
   private static final int EVENTS = 625_000;
   private static final int FLOOR_LAG = 4;
 
-  private final List<Traffic> traffic =
-      List.of(
-          new Traffic(new TableId(new RelationId(1), 0, false), 20_000_000, 0.99, 1, 5),
-          new Traffic(new TableId(new RelationId(2), 0, false), 20_000_000, 0.6, 0.7, 6),
-          new Traffic(new TableId(new RelationId(3), 0, false), 500_000, 0.8, 0.3, 3),
-          new Traffic(new TableId(new RelationId(4), 0, true), 1_500_000, 0.8, 0.3, 2));
+  private final List<Traffic> traffic = Traffic.marketplace(1);
+
   private final Map<String, Long> nanos = new TreeMap<>();
   private final BytesVector old = new BytesVector();
   private final BytesVector values = new BytesVector();
@@ -121,9 +116,9 @@ public final class StoreBenchmark {
       time("leader put", () -> writer.put(table.table, keys, values));
       rows += keys.size;
     }
-    long start = System.nanoTime();
+    long start = THREADS.getCurrentThreadCpuTime();
     Delta delta = leader.shard(shard).seal(head);
-    nanos.merge("leader seal", System.nanoTime() - start, Long::sum);
+    nanos.merge("leader seal", THREADS.getCurrentThreadCpuTime() - start, Long::sum);
     return delta;
   }
 
@@ -165,9 +160,9 @@ public final class StoreBenchmark {
   }
 
   private void time(String name, Runnable work) {
-    long start = System.nanoTime();
+    long start = THREADS.getCurrentThreadCpuTime();
     work.run();
-    nanos.merge(name, System.nanoTime() - start, Long::sum);
+    nanos.merge(name, THREADS.getCurrentThreadCpuTime() - start, Long::sum);
   }
 
   private static long backgroundNanos() {

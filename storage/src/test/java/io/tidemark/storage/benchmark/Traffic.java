@@ -2,9 +2,11 @@ package io.tidemark.storage.benchmark;
 
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -30,6 +32,15 @@ final class Traffic {
     this.skew = skew;
     this.share = share;
     this.sums = sums;
+  }
+
+  /** Returns four tables with 42 million rows, divided by the scale. */
+  static List<Traffic> marketplace(int scale) {
+    return List.of(
+        new Traffic(new TableId(new RelationId(1), 0, false), 20_000_000 / scale, 0.99, 1, 5),
+        new Traffic(new TableId(new RelationId(2), 0, false), 20_000_000 / scale, 0.6, 0.7, 6),
+        new Traffic(new TableId(new RelationId(3), 0, false), 500_000 / scale, 0.8, 0.3, 3),
+        new Traffic(new TableId(new RelationId(4), 0, true), 1_500_000 / scale, 0.8, 0.3, 2));
   }
 
   void drawEvents(int events) {
