@@ -148,6 +148,6 @@ public final class Merge {
   private static int compare(Source left, Source right) {
     return left.order != right.order
         ? Long.compare(left.order, right.order)
-        : left.key.compareTo(right.key);
+        : left.key.compareBytes(right.key);
   }
 }

@@ -36,7 +36,7 @@ final class Residency {
 
   /** Returns about how much memory the rows of a table's segments would take. */
   long bytesToLoad(Table table) {
-    long overhead = ROW_OVERHEAD_BYTES + (table.id.ordered() ? ORDER_BYTES : 0);
+    int overhead = ROW_OVERHEAD_BYTES + (table.id.ordered() ? ORDER_BYTES : 0);
     return table.liveBytes + tables.stack.sum(table.id, Directory.Part::keys) * overhead;
   }
 

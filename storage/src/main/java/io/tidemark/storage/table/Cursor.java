@@ -29,7 +29,7 @@ public final class Cursor {
   /** Tells whether a key comes late enough for the scan, given its {@link #firstKey}. */
   public boolean admits(Key key, Key first, boolean ordered) {
     int order = Long.compare(key.scanOrder(ordered), first.scanOrder(ordered));
-    order = order != 0 ? order : key.compareTo(first);
+    order = order != 0 ? order : key.compareBytes(first);
     return order > 0 || (order == 0 && after == null);
   }
 

@@ -73,7 +73,7 @@ public final class Key {
     return ordered ? sortWord(0) : hash;
   }
 
-  public int compareTo(Key other) {
+  public int compareBytes(Key other) {
     return Arrays.compareUnsigned(
         data, offset, offset + length, other.data, other.offset, other.offset + other.length);
   }
