@@ -3,6 +3,7 @@
 SET 'execution.checkpointing.interval' = '1 s';
 SET 'execution.checkpointing.incremental' = 'true';
 SET 'state.changelog.storage' = 'filesystem';
+SET 'state.changelog.dstl.dfs.upload.timeout' = '1 min';
 SET 'pipeline.object-reuse' = 'true';
 SET 'table.local-time-zone' = 'UTC';
 SET 'table.exec.sink.upsert-materialize' = 'NONE';

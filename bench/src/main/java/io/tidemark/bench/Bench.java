@@ -1,5 +1,6 @@
 package io.tidemark.bench;
 
+import io.tidemark.bench.backoffice.BackofficeCommand;
 import io.tidemark.bench.failover.FailoverCommand;
 import io.tidemark.bench.flink.FlinkCommand;
 import io.tidemark.bench.marrowgate.MarrowgateCommand;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Command;
       MarrowgateCommand.class,
       FailoverCommand.class,
       OverloadCommand.class,
+      BackofficeCommand.class,
       NexmarkCommand.class,
       FlinkCommand.class,
       SourcesCommand.class

@@ -66,6 +66,10 @@ public final class EventLoad implements EventSupply {
               .map(name -> new NewTopic(name, partitions, (short) 1).configs(settings))
               .toList();
       admin.createTopics(topics).all().get();
+      // The controller confirms a topic before the broker has heard of it.
+      while (!admin.listTopics().names().get().containsAll(names)) {
+        Thread.sleep(Duration.ofNanos(PAUSE_NANOS));
+      }
       // A partition answers this only once its broker has opened it.
       Map<TopicPartition, OffsetSpec> ends = new HashMap<>();
       for (NewTopic topic : topics) {
