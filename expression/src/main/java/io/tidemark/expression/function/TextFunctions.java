@@ -11,10 +11,10 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
-import java.util.regex.Pattern;
 
 /** Functions of text, in the collation C, where only ASCII letters have a case. */
 final class TextFunctions {
@@ -187,10 +187,16 @@ final class TextFunctions {
     if (place == 0) {
       throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "field position must not be zero");
     }
-    String[] parts =
-        separator.isEmpty() ? new String[] {text} : text.split(Pattern.quote(separator), -1);
-    long index = place > 0 ? place - 1 : parts.length + place;
-    return (index >= 0 && index < parts.length) ? parts[(int) index] : "";
+    List<String> parts = new ArrayList<>();
+    int start = 0;
+    int end = separator.isEmpty() ? -1 : text.indexOf(separator);
+    for (; end >= 0 && (place < 0 || parts.size() < place); end = text.indexOf(separator, start)) {
+      parts.add(text.substring(start, end));
+      start = end + separator.length();
+    }
+    parts.add(text.substring(start));
+    long index = place > 0 ? place - 1 : parts.size() + place;
+    return (index >= 0 && index < parts.size()) ? parts.get((int) index) : "";
   }
 
   private static String substring(String text, long start, long length) {
