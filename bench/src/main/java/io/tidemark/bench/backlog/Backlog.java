@@ -31,6 +31,8 @@ public record Backlog(String brokers, Map<String, Long> eventsByTopic) {
               .mapToLong(partition -> write(brokers, topic, partition))
               .sum());
     }
+    // Writing swells the heap by gigabytes, which the engine is about to need.
+    System.gc();
     return new Backlog(brokers, events);
   }
 

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 /** Runs on Flink those of Nexmark's queries that peer/scripts/nexmark.sql has. */
 public final class NexmarkOnFlink {
   private static final Tuning BEST =
-      Tuning.parse("state=heap,phases=2,batch=50000,collector=Parallel");
+      Tuning.parse("state=changelog,phases=2,batch=50000,collector=Parallel");
 
   private NexmarkOnFlink() {}
 
