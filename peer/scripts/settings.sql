@@ -16,6 +16,9 @@ SET 'taskmanager.memory.network.max' = '512 mb';
 
 -- A restart would be timed as work, so a failure ends the run.
 SET 'restart-strategy.type' = 'none';
+SET 'heartbeat.timeout' = '10 min';
+
+-- Nothing listens beyond this machine.
 SET 'rest.bind-address' = '127.0.0.1';
 SET 'jobmanager.bind-host' = '127.0.0.1';
 SET 'taskmanager.bind-host' = '127.0.0.1';
