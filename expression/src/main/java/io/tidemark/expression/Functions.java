@@ -130,7 +130,7 @@ public final class Functions {
       case BIGINT, NUMERIC -> SqlType.NUMERIC;
       case REAL -> sum ? SqlType.REAL : SqlType.DOUBLE;
       case DOUBLE -> SqlType.DOUBLE;
-      case INTERVAL -> throw SqlException.unsupported(name + "(interval)");
+      case INTERVAL -> SqlType.INTERVAL;
       default -> null;
     };
   }

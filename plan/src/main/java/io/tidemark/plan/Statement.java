@@ -15,6 +15,15 @@ public sealed interface Statement {
   /** A SELECT. */
   record Query(Rel plan, List<Column> columns) implements Statement {}
 
+  /** EXPLAIN. */
+  sealed interface Explain extends Statement {}
+
+  /** Asks how a query would run. */
+  record ExplainQuery(Rel plan) implements Explain {}
+
+  /** Asks how a view is kept up to date, or would be. */
+  record ExplainView(Relation.View view) implements Explain {}
+
   /** A statement that changes the catalog. Coordinators check it again when they apply it. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   sealed interface Ddl extends Statement {}

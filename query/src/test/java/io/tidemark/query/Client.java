@@ -46,6 +46,9 @@ final class Client {
 
   Prepared prepare(String sql) {
     BoundStatement bound = bind(sql);
+    if (bound.statement() instanceof Statement.Explain explain) {
+      bound = new BoundStatement(Explanations.of(explain, database.catalog()), List.of());
+    }
     Rel plan = ((Statement.Query) bound.statement()).plan();
     return new Prepared(new PlannedQuery(plan, database.catalog(), memory), bound);
   }

@@ -247,3 +247,4 @@ select a from t where null in (a / b) or not null > 1 / b + null
 select b from t where a / b is not null group by b having null is not null
 select count(*) from t where 1 / b = 1 and null
 select scale(round(1.5, 5000)), scale(trunc(a, 20000)), round(('6' || repeat('0', 2100))::numeric, -2101) > 0, round(1e2100, -2101) from v
+select a, sum(b * interval '1 month 1 day 1 hour'), avg(b * interval '1 month 1 day 1 hour'), sum(distinct a * interval '1 day') from t group by a

@@ -10,6 +10,9 @@ public final class BytesVector extends Vector {
   /** How much of {@link #data} is taken. */
   public int used;
 
+  /** Growing past this many bytes fails with a {@link SqlException}. */
+  public int maxBytes = Integer.MAX_VALUE;
+
   public int[] starts = new int[INITIAL_CAPACITY];
   public int[] lengths = new int[INITIAL_CAPACITY];
 
@@ -36,6 +39,11 @@ public final class BytesVector extends Vector {
    */
   public void reserveBytes(int count) {
     if (count > data.length - used) {
+      if (count > maxBytes - used) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the strings of one batch of rows take more than %d MB".formatted(maxBytes >> 20));
+      }
       data = Arrays.copyOf(data, Math.max(Math.addExact(used, count), data.length * 2));
     }
   }

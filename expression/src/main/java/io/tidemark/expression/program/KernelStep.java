@@ -2,12 +2,16 @@ package io.tidemark.expression.program;
 
 import io.tidemark.expression.function.Kernel;
 import io.tidemark.expression.function.Overload;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.Vector;
 import java.util.List;
 
 /** Applies a function to its arguments. */
 final class KernelStep extends Step {
+  /** Bounds a query's results. Whether a row fails in a view must not depend on its batch. */
+  private static final int MAX_STRICT_BYTES = 64 << 20;
+
   private final Kernel kernel;
   private final boolean strict;
   private final Step[] operands;
@@ -25,6 +29,9 @@ final class KernelStep extends Step {
   @Override
   void run(Program program, int[] rows, int count) {
     result.reset(program.input.size());
+    if (!program.tolerant && result instanceof BytesVector strings) {
+      strings.maxBytes = MAX_STRICT_BYTES;
+    }
     for (int i = 0; i < operands.length; i++) {
       arguments[i] = operands[i].result;
       if (strict && arguments[i].hasNulls) {

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 
 /** Compiled expressions, and what their steps share during a run. */
 public final class Program {
-  private final boolean tolerant;
+  final boolean tolerant;
   private final RowFailures failures = new RowFailures();
   private final Block block = new Block();
   private final Step[] outputs;

@@ -3,8 +3,8 @@ package io.tidemark.gateway.execution;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.Step;
 
-/** A SELECT, which yields a cursor's rows. */
-record Reading(Cursor cursor) implements Execution {
+/** A SELECT or an EXPLAIN, which yields a cursor's rows. */
+record Reading(Cursor cursor, boolean explains) implements Execution {
   @Override
   public Step next() {
     return cursor.next();
@@ -12,6 +12,9 @@ record Reading(Cursor cursor) implements Execution {
 
   @Override
   public String tag(long rowsSent) {
+    if (explains) {
+      return "EXPLAIN";
+    }
     return rowsSent == 1 ? "SELECT 1" : "SELECT " + rowsSent;
   }
 

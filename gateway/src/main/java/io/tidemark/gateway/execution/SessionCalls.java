@@ -52,7 +52,7 @@ final class SessionCalls {
 
   private Execution goOn(Iterator<SessionCall> calls) {
     if (!calls.hasNext()) {
-      return new Reading(requireNonNull(planning.plan().query()).open(context()));
+      return new Reading(requireNonNull(planning.plan().query()).open(context()), false);
     }
     SessionCall call = calls.next();
     Function<@Nullable Object, Execution> withResult =

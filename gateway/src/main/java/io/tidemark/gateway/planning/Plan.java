@@ -3,6 +3,7 @@ package io.tidemark.gateway.planning;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
+import io.tidemark.query.Explanations;
 import io.tidemark.query.PreparedQuery;
 import io.tidemark.sql.BoundStatement;
 import io.tidemark.types.Column;
@@ -44,6 +45,16 @@ public record Plan(
               PreparedQuery.prepare(copy.query(), catalog),
               List.of(),
               true);
+      case Statement.Explain explain -> {
+        Statement.Query lines = Explanations.of(explain, catalog);
+        yield new Plan(
+            statement,
+            types,
+            lines.columns(),
+            PreparedQuery.prepare(lines, catalog),
+            List.of(),
+            false);
+      }
       case Statement.Show show ->
           new Plan(
               statement,
@@ -66,7 +77,7 @@ public record Plan(
   static boolean isLocal(Statement statement) {
     return switch (statement) {
       case Statement.Query _, Statement.Ddl _, Statement.Write _ -> false;
-      case Statement.CopyIn _, Statement.CopyOut _ -> false;
+      case Statement.CopyIn _, Statement.CopyOut _, Statement.Explain _ -> false;
       case Statement.Begin _, Statement.Commit _, Statement.Rollback _ -> true;
       case Statement.SetVariable _, Statement.Show _ -> true;
       case Statement.Deallocate _, Statement.DiscardAll _ -> true;

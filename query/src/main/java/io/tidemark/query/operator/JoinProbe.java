@@ -67,7 +67,7 @@ final class JoinProbe {
   /** Tries the next pairs, and returns the output for them, which may be empty. */
   Batch matchSome(Batch left) {
     Batch right = table.rows();
-    int count = collect(left);
+    int count = collect(left, right);
     execution.spend(count);
     if (condition != null && count > 0) {
       count = condition.select(candidates.pair(left, leftRows, right, rightRows, count));
@@ -114,9 +114,10 @@ final class JoinProbe {
     return output.pair(null, leftRows, right, rightRows, count);
   }
 
-  private int collect(Batch left) {
+  private int collect(Batch left, Batch right) {
     int count = 0;
-    while (count < RowSource.BATCH_ROWS) {
+    long bytes = 0;
+    while (count < RowSource.BATCH_ROWS && bytes < RowSource.BATCH_BYTES) {
       if (candidate == JoinTable.NONE || (!emitsPairs && matchedLeft.get(row))) {
         if (++row == left.size()) {
           break;
@@ -126,6 +127,8 @@ final class JoinProbe {
       }
       leftRows = Scratch.atLeast(leftRows, count + 1);
       rightRows = Scratch.atLeast(rightRows, count + 1);
+      bytes += candidates.stringBytes(left, row, right, candidate);
+      bytes += emitsPairs ? output.stringBytes(left, row, right, candidate) : 0;
       leftRows[count] = row;
       rightRows[count++] = candidate;
       candidate = emitsPairs || condition != null ? table.after(candidate) : JoinTable.NONE;

@@ -47,6 +47,10 @@ final class PairBuffer {
     return new Batch(columns, count, weights);
   }
 
+  long stringBytes(Batch lefts, int leftRow, Batch rights, int rightRow) {
+    return left.stringBytes(lefts, leftRow) + right.stringBytes(rights, rightRow);
+  }
+
   private static Batch fill(RowBuffer buffer, @Nullable Batch source, int[] rows, int count) {
     if (source == null) {
       buffer.fillWithNulls(count);

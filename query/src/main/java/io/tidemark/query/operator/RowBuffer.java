@@ -14,6 +14,7 @@ public final class RowBuffer {
 
   private final Vector[] columns;
   private final int[] needed;
+  private final int[] strings;
   private long[] weights = new long[0];
   private boolean weighted;
   private int size;
@@ -21,6 +22,8 @@ public final class RowBuffer {
   public RowBuffer(Shape shape) {
     columns = Batch.vectorsOf(shape.types());
     needed = shape.needed().stream().toArray();
+    strings =
+        shape.needed().stream().filter(column -> columns[column] instanceof BytesVector).toArray();
   }
 
   public int size() {
@@ -96,13 +99,23 @@ public final class RowBuffer {
     size = count;
   }
 
+  /** Returns how many bytes of strings a copy of another batch's row would add. */
+  long stringBytes(Batch source, int row) {
+    long bytes = 0;
+    for (int column : strings) {
+      BytesVector values = (BytesVector) source.column(column);
+      bytes += values.nulls[row] ? 0 : values.lengths[row];
+    }
+    return bytes;
+  }
+
   /** Returns about how much memory the rows take. */
   public long sizeBytes() {
     long bytes = (long) size * Long.BYTES;
     for (int column : needed) {
       bytes += (long) size * FIXED_VALUE_BYTES;
-      if (columns[column] instanceof BytesVector strings) {
-        bytes += strings.used;
+      if (columns[column] instanceof BytesVector text) {
+        bytes += text.used;
       } else if (columns[column] instanceof ObjectVector) {
         bytes += (long) size * OBJECT_VALUE_BYTES;
       }

@@ -10,6 +10,9 @@ public interface RowSource {
   /** How many rows an operator aims to put in a batch. */
   int BATCH_ROWS = 1024;
 
+  /** Operators that repeat strings end a batch once it has this many bytes of them. */
+  int BATCH_BYTES = 4 << 20;
+
   /** Starts afresh, whatever state an earlier run has left. */
   void open();
 

@@ -61,12 +61,14 @@ public final class Slice implements RowSource {
 
   private void copyFrom(Batch rows) {
     output.clear();
-    while (row < rows.size() && toPass > 0 && output.size() < BATCH_ROWS) {
+    long bytes = 0;
+    while (row < rows.size() && toPass > 0 && output.size() < BATCH_ROWS && bytes < BATCH_BYTES) {
       long skipped = Math.min(toSkip, rows.weight(row) - copiesTaken);
       toSkip -= skipped;
       copiesTaken += skipped;
       if (copiesTaken < rows.weight(row)) {
         output.add(rows, row, 1);
+        bytes += output.stringBytes(rows, row);
         copiesTaken++;
         toPass--;
       }

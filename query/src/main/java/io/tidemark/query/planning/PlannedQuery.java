@@ -51,6 +51,13 @@ public final class PlannedQuery implements PreparedQuery {
     trees.giveBack(trees.take());
   }
 
+  /** Describes how a query would run, each operator above its inputs. */
+  public static List<String> explain(Rel plan, Catalog catalog) {
+    Trace trace = new Trace();
+    new Planner(catalog, trace).plan(plan, Shape.whole(plan.types()).needed());
+    return trace.lines();
+  }
+
   @Override
   public boolean scans() {
     return scans;

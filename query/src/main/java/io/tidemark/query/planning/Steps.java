@@ -1,6 +1,7 @@
 package io.tidemark.query.planning;
 
 import io.tidemark.plan.AggregateCall;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.SortKey;
 import io.tidemark.query.operator.Expressions;
@@ -8,11 +9,14 @@ import io.tidemark.query.operator.Filter;
 import io.tidemark.query.operator.Grouper;
 import io.tidemark.query.operator.Project;
 import io.tidemark.query.operator.Ranker;
+import io.tidemark.query.operator.Rebatch;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.RowWindow;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.query.operator.Slice;
 import io.tidemark.query.operator.Sorter;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Vector;
 import io.tidemark.types.codec.Field;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -64,9 +68,7 @@ final class Steps {
     return switch (rel) {
       case Rel.Filter filter ->
           execution -> new Filter(execution, input.create(execution), filter.condition(), shape);
-      case Rel.Project project ->
-          execution ->
-              new Project(execution, input.create(execution), project.expressions(), shape);
+      case Rel.Project project -> project(project, shape, input);
       case Rel.Aggregate aggregate -> group(aggregate, Grouper.Role.WHOLE, input);
       case Rel.Sort sort -> {
         RowSource.Factory sorted =
@@ -76,6 +78,18 @@ final class Steps {
       }
       case Rel.TopN top -> rank(top, input);
     };
+  }
+
+  private static RowSource.Factory project(Rel.Project plan, Shape shape, RowSource.Factory input) {
+    RowSource.Factory projected =
+        execution -> new Project(execution, input.create(execution), plan.expressions(), shape);
+    boolean makesStrings =
+        shape.needed().stream()
+            .mapToObj(plan.expressions()::get)
+            .anyMatch(value ->
+                !(value instanceof Expr.ColumnRef)
+                    && Vector.of(value.type()) instanceof BytesVector);
+    return makesStrings ? execution -> new Rebatch(projected.create(execution), shape) : projected;
   }
 
   static RowSource.Factory group(Rel.Aggregate plan, Grouper.Role role, RowSource.Factory input) {

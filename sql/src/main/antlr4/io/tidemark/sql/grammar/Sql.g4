@@ -7,7 +7,9 @@ tokens { NAME, QUOTED_NAME, STRING, NUMBER, PARAMETER, OPERATOR, STRAY }
 
 script: statement? (';' statement?)* EOF;
 
-statement: query | definition | write | copy | session;
+statement: query | definition | write | copy | session | explain;
+
+explain: 'explain' (query | 'materialized' 'view' qualifiedName | definition);
 
 // Definitions
 
@@ -239,7 +241,8 @@ bareLabel
   : NAME | QUOTED_NAME | 'abort' | 'alter' | 'at' | 'begin' | 'between' | 'by' | 'cascade'
   | 'characteristics' | 'commit' | 'committed' | 'copy' | 'csv' | 'data' | 'deallocate' | 'decimal'
   | 'delete' | 'delimiter' | 'discard' | 'double' | 'drop' | 'encoding' | 'escape' | 'exists'
-  | 'extract' | 'first' | 'header' | 'if' | 'index'
+  | 'explain'
+    | 'extract' | 'first' | 'header' | 'if' | 'index'
     | 'insert' | 'interval' | 'isolation' | 'key' | 'last'
   | 'level' | 'local' | 'materialized' | 'next' | 'nulls' | 'numeric' | 'partition' | 'pause'
   | 'pg_catalog' | 'position' | 'prepare' | 'program' | 'quote' | 'read' | 'repeatable' | 'replace'

@@ -18,7 +18,9 @@ final class UnsupportedSyntax {
       phrases(
           """
           analyse, analyze, call, checkpoint, close, cluster, comment, declare, do, execute,
-          explain, fetch, grant, import, listen, load, lock, merge, move, notify, prepare,
+          explain analyse, explain analyze, explain verbose, explain insert, explain update,
+          explain delete, explain execute, explain ( = EXPLAIN with options,
+          fetch, grant, import, listen, load, lock, merge, move, notify, prepare,
           reassign, refresh, reindex, release, revoke, savepoint, security label, subscribe,
           truncate, unlisten, vacuum, rollback to, rollback work to, rollback transaction to,
           commit prepared, rollback prepared, discard plans, discard sequences, discard temp,

@@ -11,11 +11,9 @@ import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -70,10 +68,10 @@ class KillAllTest {
         try (PostgresOracle postgres = new PostgresOracle(kafka.address(), offsets)) {
           for (String view : VIEWS) {
             String query = "SELECT * FROM " + view;
-            assertThat(rows(tidemark, query))
+            assertThat(Rows.of(tidemark, query))
                 .as(view)
                 .isNotEmpty()
-                .isEqualTo(rows(postgres.connection(), query));
+                .isEqualTo(Rows.of(postgres.connection(), query));
           }
         }
       }
@@ -85,38 +83,23 @@ class KillAllTest {
       throws SQLException {
     long offset = schedule.endOffset(EventStream.ORDERS, 0, System.currentTimeMillis() + 2000);
     try (Connection tidemark = cluster.connect(0)) {
-      rows(tidemark, "SELECT wait_for_offset('orders', 0, %d)".formatted(offset));
+      Rows.of(tidemark, "SELECT wait_for_offset('orders', 0, %d)".formatted(offset));
       return epoch(tidemark);
     }
   }
 
   private static long epoch(Connection tidemark) throws SQLException {
-    return Long.parseLong(rows(tidemark, "SELECT current_epoch()").getFirst());
+    return Long.parseLong(Rows.of(tidemark, "SELECT current_epoch()").getFirst());
   }
 
   private static Map<TopicPartition, Long> offsets(Connection tidemark) throws SQLException {
-    return rows(tidemark, "SELECT source, partition_id, next_offset FROM tidemark.source_offsets")
+    return Rows.of(
+            tidemark, "SELECT source, partition_id, next_offset FROM tidemark.source_offsets")
         .stream()
         .map(row -> row.split("\\|", -1))
         .collect(
             Collectors.toMap(
                 row -> new TopicPartition(row[0], Integer.parseInt(row[1])),
                 row -> Long.parseLong(row[2])));
-  }
-
-  /** Returns the rows as the server wrote them, sorted. */
-  private static List<String> rows(Connection connection, String query) throws SQLException {
-    List<String> rows = new ArrayList<>();
-    try (Statement sql = connection.createStatement();
-        ResultSet result = sql.executeQuery(query)) {
-      while (result.next()) {
-        List<String> values = new ArrayList<>();
-        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-          values.add(result.getString(column));
-        }
-        rows.add(String.join("|", values));
-      }
-    }
-    return rows.stream().sorted().toList();
   }
 }

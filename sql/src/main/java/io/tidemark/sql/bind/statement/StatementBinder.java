@@ -10,6 +10,7 @@ import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.query.QueryBinder;
 import io.tidemark.sql.grammar.SqlParser.CopyContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
+import io.tidemark.sql.grammar.SqlParser.ExplainContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.grammar.SqlParser.SessionContext;
 import io.tidemark.sql.grammar.SqlParser.StatementContext;
@@ -29,6 +30,7 @@ public final class StatementBinder {
     return switch (rule) {
       case QueryContext query -> query(query, binding);
       case DefinitionContext definition -> DefinitionBinder.bind(definition, script, binding);
+      case ExplainContext explain -> ExplainBinder.bind(explain, script, catalog, parameters);
       case WriteContext write -> new WriteBinder(binding).bind(write);
       case CopyContext copy -> CopyBinder.bind(copy, binding);
       case SessionContext session -> SessionBinder.bind(session);

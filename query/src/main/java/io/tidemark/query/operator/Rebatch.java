@@ -1,0 +1,55 @@
+package io.tidemark.query.operator;
+
+import io.tidemark.query.Step;
+import io.tidemark.types.Batch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts batches whose strings are long. The rows of a batch may share one string, as a constant's
+ * do, but whatever copies them pays for each.
+ */
+public final class Rebatch implements RowSource {
+  private final RowSource input;
+
+  private final RowBuffer piece;
+  private @Nullable Batch current;
+  private int row;
+
+  public Rebatch(RowSource input, Shape shape) {
+    this.input = input;
+
+    this.piece = new RowBuffer(shape);
+  }
+
+  @Override
+  public void open() {
+    current = null;
+    input.open();
+  }
+
+  @Override
+  public Step next() {
+    if (current == null) {
+      Step step = input.next();
+      if (!(step instanceof Step.Rows(Batch rows)) || endOfPiece(rows, 0) == rows.size()) {
+        return step;
+      }
+      current = rows;
+      row = 0;
+    }
+    int end = endOfPiece(current, row);
+    piece.clear();
+    piece.addRange(current, row, end);
+    row = end;
+    current = end == current.size() ? null : current;
+    return new Step.Rows(piece.batch());
+  }
+
+  private int endOfPiece(Batch rows, int from) {
+    int end = from;
+    for (long bytes = 0; end < rows.size() && bytes < BATCH_BYTES; end++) {
+      bytes += piece.stringBytes(rows, end);
+    }
+    return end;
+  }
+}

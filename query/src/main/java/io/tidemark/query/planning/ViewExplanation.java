@@ -1,0 +1,83 @@
+package io.tidemark.query.planning;
+
+import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.graph.Placement;
+import io.tidemark.dataflow.graph.Route;
+import io.tidemark.dataflow.graph.Schedule;
+import io.tidemark.dataflow.graph.ViewGraph;
+import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Describes how a view is kept up to date, and how its rows can be found. */
+public final class ViewExplanation {
+  private ViewExplanation() {}
+
+  /** Returns the lines for a view, which need not be in the catalog. */
+  public static List<String> of(Relation.View view, Catalog catalog) {
+    Catalog with = catalog.adding(view);
+    RelationId id = with.userRelations().getLast().id();
+    Schedule schedule = new Schedule(with);
+    List<String> lines = new ArrayList<>();
+    for (Schedule.Task task : schedule.tasks()) {
+      if (task.view().equals(id)) {
+        lines.add("Stage %d: %s".formatted(task.stage(), nameOf(task.graph(), task.index())));
+        schedule.routes().stream()
+            .filter(route -> route.task().number() == task.number())
+            .forEach(route ->
+                lines.add("  from %s, %s".formatted(originOf(route, with), travelOf(route))));
+      }
+    }
+    lines.add(storageOf(StoredLayout.of(with, id)));
+    return lines;
+  }
+
+  private static String nameOf(ViewGraph graph, int node) {
+    return "%s #%d".formatted(graph.nodes().get(node).getClass().getSimpleName(), node + 1);
+  }
+
+  private static String originOf(Route route, Catalog catalog) {
+    return switch (route.edge().origin()) {
+      case Edge.Events(RelationId source) -> "events of " + catalog.get(source).name();
+      case Edge.Stored(RelationId relation) -> "changes of " + catalog.get(relation).name();
+      case Edge.Once _ -> "constant rows";
+      case Edge.Upstream(int node) -> nameOf(route.task().graph(), node);
+    };
+  }
+
+  private static String travelOf(Route route) {
+    if (route.direct()) {
+      return "in place";
+    }
+    String how =
+        switch (route.input().placement()) {
+          case Placement.ByColumns(List<Integer> columns) ->
+              columns.isEmpty() ? "sent to one shard" : "exchanged by key";
+          case Placement.Scattered _, Placement.Unmoved _ -> "spread over all shards";
+        };
+    return route.task().node() instanceof Node.Grouping ? "combined and " + how : how;
+  }
+
+  private static String storageOf(StoredLayout layout) {
+    List<String> key =
+        layout.keyColumns().stream()
+            .map(column -> layout.relation().columns().get(column).name())
+            .toList();
+    String shards =
+        layout.isSingleton()
+            ? "in one shard"
+            : layout.shardKeyLength() > key.size()
+                ? "in all shards"
+                : "in the shard of " + String.join(", ", key.subList(0, layout.shardKeyLength()));
+    return "Stored "
+        + shards
+        + (key.isEmpty()
+            ? ""
+            : (layout.table().ordered() ? ", ordered by " : ", keyed by ")
+                + String.join(", ", key));
+  }
+}

@@ -1,0 +1,34 @@
+package io.tidemark.sql.bind.statement;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.Parameters;
+import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
+import io.tidemark.sql.grammar.SqlParser.ExplainContext;
+import io.tidemark.types.SqlException;
+import org.antlr.v4.runtime.ParserRuleContext;
+
+/** Binds EXPLAIN. */
+final class ExplainBinder {
+  private ExplainBinder() {}
+
+  static Statement bind(
+      ExplainContext explain, String script, Catalog catalog, Parameters parameters) {
+    ParserRuleContext subject = explain.getChild(ParserRuleContext.class, 0);
+    Binding binding = new Binding(catalog, parameters, subject, null);
+    if (explain.query() != null) {
+      return new Statement.ExplainQuery(StatementBinder.query(explain.query(), binding).plan());
+    }
+    if (explain.qualifiedName() != null) {
+      Relation relation = binding.relation(explain.qualifiedName());
+      Statement.ObjectKind.MATERIALIZED_VIEW.require(relation);
+      return new Statement.ExplainView((Relation.View) relation);
+    }
+    if (subject instanceof CreateViewContext create) {
+      return new Statement.ExplainView((Relation.View) ViewBinder.bind(create, script, binding));
+    }
+    throw SqlException.unsupported("EXPLAIN of this statement");
+  }
+}
