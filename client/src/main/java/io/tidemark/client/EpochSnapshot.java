@@ -11,15 +11,22 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Stamp;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A committed epoch, read through a gateway's connection to the cluster. */
 final class EpochSnapshot implements Snapshot {
+  private static final int MAX_SHARED_READS = 16;
+
+  private record Asked(int shard, ByteBuffer request) {}
+
+  private final Map<Asked, CompletableFuture<byte[]>> shared = new ConcurrentHashMap<>();
   private final ClusterClient client;
   private final EpochFeed.Heard heard;
   private final Stamp stamp;
@@ -107,6 +114,20 @@ final class EpochSnapshot implements Snapshot {
     CompletableFuture<byte[]> result = client.reads().read(stamp, shard, request, bulk);
     var _ = result.whenComplete((_, _) -> hold.close());
     return result;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readShared(int shard, byte[] request) {
+    Asked asked = new Asked(shard, ByteBuffer.wrap(request));
+    CompletableFuture<byte[]> answer = shared.get(asked);
+    if (answer == null || answer.isCompletedExceptionally()) {
+      answer = read(shard, request, false);
+      if (shared.size() < MAX_SHARED_READS) {
+        shared.put(asked, answer);
+      }
+    }
+    // One query's cancel must not reach the others.
+    return answer.copy();
   }
 
   /** Returns the epochs that users had pinned when this one was announced. */

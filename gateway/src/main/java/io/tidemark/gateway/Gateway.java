@@ -24,6 +24,7 @@ import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.admission.Turns;
 import io.tidemark.gateway.planning.PlanCache;
+import io.tidemark.gateway.session.ConfirmationBatches;
 import io.tidemark.gateway.session.Services;
 import io.tidemark.gateway.wire.Connection;
 import io.tidemark.gateway.wire.Registry;
@@ -95,6 +96,7 @@ public final class Gateway implements AutoCloseable {
           loop,
           new Services(
               cluster,
+              new ConfirmationBatches(cluster, loop, turns),
               new PlanCache(background),
               admission,
               turns,

@@ -19,4 +19,9 @@ public interface ShardAccess {
    * @param bulk whether the request scans, so that it must not delay point reads
    */
   CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk);
+
+  /** Makes a point read that many queries are likely to repeat, and may share an answer to it. */
+  default CompletableFuture<byte[]> readShared(int shard, byte[] request) {
+    return read(shard, request, false);
+  }
 }

@@ -10,10 +10,13 @@ import java.time.Duration;
 final class Throttle {
   static final long TICK_NANOS = Duration.ofMillis(4).toNanos();
 
-  /** A query takes about three rounds of its loop: to be read, confirmed and answered. */
-  private static final long LONG_ROUND_NANOS = 2 * TICK_NANOS;
+  /**
+   * A query takes about three rounds of its loop: to be read, confirmed and answered. Only the
+   * loop's own CPU time counts, since refusals would not shorten a wait for the CPU.
+   */
+  private static final long LONG_ROUND_NANOS = Duration.ofMillis(10).toNanos();
 
-  private static final long PATIENCE_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
   private static final int PATIENCE_TICKS = 8;
 
   /** How much CPU time the loop may save up, or owe. */
@@ -67,7 +70,7 @@ final class Throttle {
             : Math.min(creditNanos + earnedNanos, MAX_CREDIT_NANOS);
     if (pressure == Pressure.STRAINED) {
       cutBack(elapsedNanos, LEAST_SHARE_FOR_WORKERS);
-    } else if (elapsedNanos > LONG_ROUND_NANOS || creditNanos < 0) {
+    } else if (cpuNanos > LONG_ROUND_NANOS || creditNanos < 0) {
       cutBack(elapsedNanos, LEAST_SHARE);
     } else {
       troubledNanos = 0;

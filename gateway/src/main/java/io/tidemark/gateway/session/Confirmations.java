@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
  * it was asked for, so Parse and Execute, or a whole pipeline of queries, wait only once.
  */
 public final class Confirmations {
-  private final Cluster cluster;
+  private final ConfirmationBatches batches;
   private final Waiter waiter;
   private @Nullable CompletableFuture<Snapshot> covering;
 
-  Confirmations(Cluster cluster, Waiter waiter) {
-    this.cluster = cluster;
+  Confirmations(ConfirmationBatches batches, Waiter waiter) {
+    this.batches = batches;
     this.waiter = waiter;
   }
 
@@ -32,7 +32,7 @@ public final class Confirmations {
     Request request = new Request();
     covering = request;
     waiter.expect(request);
-    cluster.confirm(waiter.loop(), request);
+    batches.confirm(request);
     return request;
   }
 

@@ -18,6 +18,7 @@ import java.util.function.Function;
  */
 public record Services(
     Cluster cluster,
+    ConfirmationBatches confirmations,
     PlanCache plans,
     Admission admission,
     Turns turns,

@@ -46,7 +46,8 @@ public final class Session implements AutoCloseable {
   public Session(Services services, Waiter waiter, Settings settings) {
     this.services = services;
     this.waiter = waiter;
-    confirmations = new Confirmations(services.cluster(), waiter);
+    confirmations = new Confirmations(services.confirmations(), waiter);
+    services.confirmations().sessionOpened();
     changes = new Changes(services);
     variables = new Variables(settings);
     statements = new PreparedStatements(services.capacity());
@@ -182,5 +183,6 @@ public final class Session implements AutoCloseable {
     rollBack();
     textDone();
     statements.close();
+    services.confirmations().sessionClosed();
   }
 }

@@ -94,10 +94,6 @@ public final class Waiter {
     awaited = null;
   }
 
-  EventLoop loop() {
-    return loop;
-  }
-
   /** Waits for a future whose maker calls {@link #arrived} itself, which saves a task. */
   void expect(CompletableFuture<?> future) {
     awaited = future;

@@ -20,6 +20,12 @@ class ThrottleTest {
   }
 
   @Test
+  void waitingForTheCpuRefusesNothing() {
+    ticks(100, 40, 3, Pressure.NONE);
+    assertThat(admittedOfThousand()).isEqualTo(1000);
+  }
+
+  @Test
   void aStandingQueueIsShedUntilItIsGone() {
     ticks(100, 20, 20, Pressure.NONE);
     assertThat(admittedOfThousand()).isEqualTo(250);

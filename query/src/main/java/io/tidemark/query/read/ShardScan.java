@@ -2,6 +2,7 @@ package io.tidemark.query.read;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Execution;
 import io.tidemark.query.operator.Futures;
@@ -128,7 +129,10 @@ public final class ShardScan implements RowSource {
     boolean small = singleton && after == null;
     byte[] request =
         new PageRequest(encodedFragment, bindings, range, wanted[shard], after, small).encode();
-    inFlight.add(new PendingRead(shard, execution.context().shards().read(shard, request, !small)));
+    ShardAccess shards = execution.context().shards();
+    inFlight.add(
+        new PendingRead(
+            shard, small ? shards.readShared(shard, request) : shards.read(shard, request, true)));
   }
 
   private Batch take(PendingRead read) {
