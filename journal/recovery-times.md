@@ -1,0 +1,63 @@
+# Recovery times
+
+The simulation shows that recovery is right, not that it is fast. `bench failover` measures it at the
+standard load on separate machines. The current figures and the method are in docs/recovery.md.
+
+## What to measure
+
+A stall ends at the next epoch that brings events, since a new generation may commit empty ones
+first. Lag is the age of the oldest missing event, which is stricter than a percentile. The benchmark
+keeps a timeline and is told nothing about faults, so any tool can inject them.
+
+## What the runs found
+
+| Build | Worker killed | Worker paused | Freshness |
+| --- | --- | --- | --- |
+| d923506, 3 tries each | 1.8, 1.9, 1.8 s | 1.5, 3.2, 3.6 s | stale for 26 s or more; lag piled up to 22 s |
+| 7522431, 1 try each | 1.9 s | 1.4 s | lag 39 s and rising, with no worker failing |
+| 67bd51b, 10 tries each | 0.8 to 1.3 s | 1.6 to 1.8 s | lag 5 s at most |
+
+- **The return does the harm, not the loss.** A restarted worker got its full share back at once. It ran
+  at 1.9 of its 2 cores, the compiler taking up to 0.8 in a later run, and the cluster fell to 310,000
+  to 420,000 events a second for 10 to 15 s. Since 14350ff a newcomer starts with an eighth of a share.
+- **A second of each kill's stall was waiting for silence**, though the port refused connections at
+  once. Since 14350ff the new generation starts 0.1 to 0.2 s after the kill.
+- **Balancing by load made equal workers thrash** (7522431). With any backlog some worker is saturated,
+  and relieving it saturates the next: 25 generations in 200 s. Since 67bd51b a worker is relieved only
+  if the others are under 35% busy. That threshold was the first one tried.
+- **Shedding load turned waits into failures.** On d923506, a second gateway kill made queries wait
+  up to 2.8 s and the survivors refused none. Since a0f7707 they waited up to 2.25 s, and tens of thousands
+  were refused.
+
+## Tried without a clear gain
+
+- Scans at niceness 16 and epochs of up to 800 ms, against 8 and 400 ms: no difference that three faults
+  on different machines could show.
+- Loading the Kafka client at start (1,300 classes, 0.37 s of CPU on a busy machine). A return then
+  stalled commits for 1.6 to 2.3 s rather than 1.8 to 3.2 s, on other machines and a later build, and
+  the lag was worse. Class loading is only part of a cold start.
+
+## The checker on separate machines
+
+Five nodes of two cores, 50,000 events a second, four runs, verified with `--unlisted-faults`. No run
+had a wrong answer or a lost write.
+
+| Fault | Count |
+| --- | --- |
+| Power loss of one node | 7 |
+| Power loss of all nodes | 8 |
+| Partition | 14 |
+| One-way partition | 13 |
+| Clock an hour off | 8 |
+| Disk capped at 10 operations a second | 6 |
+| Machine destroyed | 5 |
+
+Two runs (28 and 2 faults) kept every promise. The other two did not recover:
+
+- One lost a coordinator's machine for good and then all power, so the cluster waited, as documented.
+  The operator's step, `--lost-coordinators`, could not be parsed. 4df3058 fixes it, and it worked in the
+  next run.
+- In that next run, replaced machines were given a later build by mistake, with another layout of join
+  state. The cluster admitted them. One failed on the same rows in every generation, about once a second,
+  and commits all but stopped. Nothing checks that nodes run the same build. That run also had two
+  answers 2.01 and 2.02 s old under a `max_staleness` of 2 s.
