@@ -2,6 +2,7 @@ package io.tidemark.systemtests.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.testkit.KafkaBroker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -22,10 +23,13 @@ class RandomViewsTest {
   void viewsEqualPostgresAfterEveryStep(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
       throws IOException, SQLException {
     ViewRound.Tally tally = new ViewRound.Tally();
-    try (Servers servers = Servers.start(dir);
+    try (Servers servers = Servers.start(dir.resolve("cluster"));
+        KafkaBroker kafka = KafkaBroker.start(dir.resolve("kafka"));
         Connection oracle = servers.postgres().connect()) {
       for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
-        new ViewRound(servers, oracle, seed, tally).play();
+        try (Events events = new Events(kafka, "events" + seed)) {
+          new ViewRound(servers, oracle, events, seed, tally).play();
+        }
         assertThat(tally.disagreements).isEmpty();
       }
     } finally {

@@ -87,11 +87,11 @@ final class RandomWrites {
     return random.nextBoolean() ? "a" : "b";
   }
 
-  private String value() {
-    return switch (random.nextInt(14)) {
-      case 0, 1 -> "null";
-      case 2 -> "1.5";
-      default -> Integer.toString(random.nextInt(5));
-    };
+  String value() {
+    return random.nextInt(14) == 0 ? "1.5" : wholeValue();
+  }
+
+  String wholeValue() {
+    return random.nextInt(7) == 0 ? "null" : Integer.toString(random.nextInt(5));
   }
 }

@@ -40,6 +40,7 @@ final class ViewRound {
 
   private final Servers servers;
   private final Connection oracle;
+  private final Events events;
   private final long seed;
   private final RandomGenerator random;
   private final RandomWrites writes;
@@ -60,9 +61,10 @@ final class ViewRound {
     }
   }
 
-  ViewRound(Servers servers, Connection oracle, long seed, Tally tally) {
+  ViewRound(Servers servers, Connection oracle, Events events, long seed, Tally tally) {
     this.servers = servers;
     this.oracle = oracle;
+    this.events = events;
     this.seed = seed;
     this.tally = tally;
     random = new SplittableRandom(seed);
@@ -75,6 +77,7 @@ final class ViewRound {
     int killStep = random.nextInt(1, STEPS - 5);
     int restartStep = killStep + random.nextInt(1, 5);
     RandomWrites.tables().forEach(table -> change(RandomWrites.definition(table)));
+    createSource();
     for (int step = 0; step < STEPS; step++) {
       CompletableFuture<?> fault =
           step == killStep ? killOne() : CompletableFuture.completedFuture(0);
@@ -86,6 +89,9 @@ final class ViewRound {
         RandomWrites.tables().forEach(table -> change(writes.insert(table)));
       }
       change(writes.next());
+      if (random.nextInt(4) > 0) {
+        sendEvent();
+      }
       fault.join();
       if (step == restartStep) {
         restart();
@@ -93,6 +99,7 @@ final class ViewRound {
       compare();
     }
     change("drop table " + String.join(", ", RandomWrites.tables()) + " cascade");
+    change("drop table events cascade", "drop source events cascade");
   }
 
   /** Returns at once, so that the kill falls among the next statements. */
@@ -118,24 +125,59 @@ final class ViewRound {
     IntStream.range(0, servers.nodes()).forEach(running::add);
   }
 
+  /**
+   * To PostgreSQL the source is a table. One view reads it from the start, or it would not advance.
+   */
+  private void createSource() {
+    change("create table events " + Events.COLUMNS, events.definition());
+    String view = "create materialized view all_events as select a, b from events";
+    succeed(Answer.of(oracle, view));
+    succeed(ask(anyNode(), view));
+  }
+
+  private void sendEvent() {
+    String a = writes.wholeValue();
+    String b = writes.value();
+    String insert = "insert into events values (%s, %s)".formatted(a, b);
+    story.add(insert + "; -- through Kafka");
+    succeed(Answer.of(oracle, insert));
+    succeed(ask(anyNode(), events.send(random.nextInt(Events.PARTITIONS), a, b)));
+  }
+
   private void change(String sql) {
-    story.add(sql + ";");
-    Answer expected = Answer.of(oracle, sql);
-    assertThat(expected).as(sql).isInstanceOf(Answer.Rows.class);
-    assertThat(ask(anyNode(), sql)).as(this::story).isEqualTo(expected);
+    change(sql, sql);
+  }
+
+  private void change(String forPostgres, String forCluster) {
+    story.add(forCluster + ";");
+    Answer expected = succeed(Answer.of(oracle, forPostgres));
+    assertThat(ask(anyNode(), forCluster)).as(this::story).isEqualTo(expected);
+  }
+
+  private Answer.Rows succeed(Answer answer) {
+    assertThat(answer).as(this::story).isInstanceOf(Answer.Rows.class);
+    return (Answer.Rows) answer;
+  }
+
+  /** Returns what a new view may read. Some read the source alone, so that nothing is retracted. */
+  private List<String> inputs() {
+    List<String> inputs = new ArrayList<>(List.of("events"));
+    if (random.nextInt(4) > 0) {
+      inputs.addAll(RandomWrites.tables());
+      for (int i = 0; i < 2 && !smallViews.isEmpty(); i++) {
+        inputs.add(smallViews.get(random.nextInt(smallViews.size())));
+      }
+    }
+    return inputs;
   }
 
   private void createViews() {
     Map<String, String> drawn = new LinkedHashMap<>();
     while (drawn.size() < VIEWS_AT_ONCE) {
-      List<String> inputs = new ArrayList<>(RandomWrites.tables());
-      for (int i = 0; i < 2 && !smallViews.isEmpty(); i++) {
-        inputs.add(smallViews.get(random.nextInt(smallViews.size())));
-      }
       String name = "view" + names++;
       String sql =
           "create materialized view %s as %s"
-              .formatted(name, new RandomQueries(random.nextLong(), inputs).query());
+              .formatted(name, new RandomQueries(random.nextLong(), inputs()).query());
       // PostgreSQL refuses some full joins.
       if (!Answer.of(oracle, sql).isRefusal()) {
         drawn.put(name, sql);
@@ -171,11 +213,9 @@ final class ViewRound {
     smallViews.clear();
     try (Connection gateway = servers.cluster().connect(anyNode())) {
       for (String view : List.copyOf(views.keySet())) {
-        assertThat(Answer.of(oracle, "refresh materialized view " + view))
-            .as(this::story)
-            .isInstanceOf(Answer.Rows.class);
+        succeed(Answer.of(oracle, "refresh materialized view " + view));
         String query = "select * from " + view;
-        Answer.Rows expected = (Answer.Rows) Answer.of(oracle, query);
+        Answer.Rows expected = succeed(Answer.of(oracle, query));
         Answer actual = patiently(() -> Answer.of(gateway, query));
         tally.count(expected.rows().isEmpty() ? "empty results" : "results with rows");
         if (!(actual instanceof Answer.Rows rows
