@@ -33,7 +33,7 @@ public interface Dataflow {
   void ingest(RelationId source, Batch events, Predicate<RelationId> views);
 
   /** Passes on changes that were just written to a user's table, before stage 1 of its shard. */
-  void tableChanged(RelationId table, Batch changes, Backfill backfill);
+  void tableChanged(RelationId table, Batch changes, ShardWriter state, EpochContext epoch);
 
   /**
    * Runs a stage from 1 on for one shard. It is called for every shard, with or without parcels.
@@ -68,15 +68,22 @@ public interface Dataflow {
     Phase phase(RelationId view, int shard);
   }
 
-  /** A building view loads each shard whole, in one epoch. A finished view is always LIVE. */
+  /**
+   * A building view goes through the first three for each shard. A finished view is always LIVE.
+   */
   enum Phase {
     /** It ignores the shard's changes. */
     WAITING,
     /**
-     * It gets the shard's whole contents as of the end of this epoch. With the singleton shard it
-     * also gets its constant rows, and an aggregate without keys makes its one row.
+     * It starts to get the shard's contents. With the singleton shard it also gets its constant
+     * rows, and an aggregate without keys makes its one row.
      */
     LOADING,
+    /**
+     * It gets any contents that were too many for one epoch, and the changes of those that it has.
+     * See {@link ViewError#unfinishedLoads}.
+     */
+    CONTINUING,
     /** It gets the shard's changes. */
     LIVE
   }

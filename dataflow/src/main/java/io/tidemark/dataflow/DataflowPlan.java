@@ -2,6 +2,7 @@ package io.tidemark.dataflow;
 
 import io.tidemark.dataflow.graph.Schedule;
 import io.tidemark.dataflow.lane.Lane;
+import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
@@ -13,15 +14,13 @@ import java.util.BitSet;
  * same catalog gets the same stages and parcels.
  */
 public final class DataflowPlan {
-  private static final long SCRATCH_BYTES = Runtime.getRuntime().maxMemory() / 6;
-
   private final Catalog catalog;
   private final Schedule schedule;
   private final int shardCount;
-  private final ScratchBudget budget;
+  private final MemoryLimits limits;
 
-  DataflowPlan(Catalog catalog, int shardCount, long scratchBytes) {
-    this.budget = new ScratchBudget(scratchBytes);
+  DataflowPlan(Catalog catalog, int shardCount, MemoryLimits limits) {
+    this.limits = limits;
     this.catalog = catalog;
     this.schedule = new Schedule(catalog);
     this.shardCount = shardCount;
@@ -33,7 +32,7 @@ public final class DataflowPlan {
    * @throws SqlException if a view's plan cannot be kept up to date
    */
   public static DataflowPlan of(Catalog catalog, int shardCount) {
-    return new DataflowPlan(catalog, shardCount, SCRATCH_BYTES);
+    return new DataflowPlan(catalog, shardCount, MemoryLimits.ofThisProcess());
   }
 
   /** Returns the number of the last stage, which is at least 1. */
@@ -53,12 +52,12 @@ public final class DataflowPlan {
    * @throws SqlException if one of them is not supported
    */
   public void check() {
-    new Lane(catalog, schedule, shardCount, new ScratchBudget(0))
+    new Lane(catalog, schedule, shardCount, new MemoryLimits(new ScratchBudget(0), 0))
         .makeAllParts(view -> catalog.get(view) instanceof Relation.View own && own.building());
   }
 
   /** Returns a dataflow for one thread. */
   public Dataflow newDataflow() {
-    return new Lane(catalog, schedule, shardCount, budget);
+    return new Lane(catalog, schedule, shardCount, limits);
   }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.scratch.MemoryLimits;
+import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
@@ -24,10 +26,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,6 +61,7 @@ final class Engine {
   /** For each view, how much of the history it has got. */
   private final Map<RelationId, Integer> replayed = new LinkedHashMap<>();
 
+  private final Set<RelationId> finished = new HashSet<>();
   private Catalog catalog = Catalog.EMPTY;
   private List<Dataflow> lanes = List.of();
   private long epoch;
@@ -91,7 +96,12 @@ final class Engine {
 
   private Engine adopt(Catalog next) {
     catalog = next;
-    DataflowPlan plan = new DataflowPlan(catalog, shards.size(), 1L << (10 + random.nextInt(20)));
+    DataflowPlan plan =
+        new DataflowPlan(
+            catalog,
+            shards.size(),
+            new MemoryLimits(
+                new ScratchBudget(1L << (10 + random.nextInt(20))), 1L << (5 + random.nextInt(8))));
     lanes = Stream.generate(plan::newDataflow).limit(LANES).toList();
     for (Relation.View view : catalog.views().toList()) {
       replayed.putIfAbsent(view.id(), 0);
@@ -137,7 +147,7 @@ final class Engine {
     Batch changes = Rows.toBatch(relation.types(), rows, weights);
     writes.add(() -> {
       StoredLayout.of(catalog, relation.id()).newWriter().write(changes, shards.getFirst());
-      anyLane().tableChanged(relation.id(), changes, this::phase);
+      anyLane().tableChanged(relation.id(), changes, shards.getFirst(), context());
     });
     return this;
   }
@@ -181,7 +191,10 @@ final class Engine {
   }
 
   private boolean isLoaded(RelationId view) {
-    return Arrays.stream(loads.get(view)).allMatch(load -> load <= epoch);
+    return Arrays.stream(loads.get(view)).allMatch(load -> load <= epoch)
+        && errors.keySet().stream()
+            .noneMatch(cause ->
+                new ViewError(cause.view(), cause.state(), cause.message(), "", 1).delays(view));
   }
 
   /** Runs one epoch. */
@@ -190,7 +203,7 @@ final class Engine {
     ingest();
     writes.forEach(Runnable::run);
     writes.clear();
-    Dataflow.EpochContext context = new Dataflow.EpochContext(timeMicros, this::phase);
+    Dataflow.EpochContext context = context();
     for (int stage = 1; stage <= lanes.getFirst().lastStage(); stage++) {
       lanes.forEach(this::flush);
       for (int shard = 0; shard < shards.size(); shard++) {
@@ -199,6 +212,7 @@ final class Engine {
     }
     lanes.forEach(this::flush);
     assertThat(parcels).isEmpty();
+    catalog.views().map(Relation::id).filter(this::isLoaded).forEach(finished::add);
   }
 
   private void ingest() {
@@ -224,12 +238,19 @@ final class Engine {
     }
   }
 
+  private Dataflow.EpochContext context() {
+    return new Dataflow.EpochContext(timeMicros, this::phase);
+  }
+
   private Dataflow.Phase phase(RelationId view, int shard) {
     long load = loads.get(view)[shard];
     if (epoch == load) {
       return Dataflow.Phase.LOADING;
     }
-    return epoch < load ? Dataflow.Phase.WAITING : Dataflow.Phase.LIVE;
+    if (finished.contains(view)) {
+      return Dataflow.Phase.LIVE;
+    }
+    return epoch < load ? Dataflow.Phase.WAITING : Dataflow.Phase.CONTINUING;
   }
 
   private Dataflow anyLane() {

@@ -37,7 +37,8 @@ class RandomViewsTest {
   @MethodSource("seeds")
   void viewsCreatedAtAnyTimeEqualTheirDefinitions(long seed) {
     start(seed);
-    engine.create("CREATE MATERIALIZED VIEW doomed AS " + queries.query(2));
+    engine.create(
+        "CREATE MATERIALIZED VIEW doomed WITH (on_error = 'skip') AS " + queries.query(2));
     for (int epoch = 0; epoch < EPOCHS; epoch++) {
       if (epoch < 8 && random.nextBoolean()) {
         engine.create("CREATE MATERIALIZED VIEW v%d AS %s".formatted(epoch, queries.query(2)));
@@ -87,6 +88,28 @@ class RandomViewsTest {
         compareByText("v");
         compareByText("downstream");
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bag", "keyed", "upserts", "grouped", "copied"})
+  void aViewLoadsATableInPartsWhileItChanges(String input) {
+    for (int seed = 0; seed < 10; seed++) {
+      start(seed);
+      engine.create(
+          "CREATE MATERIALIZED VIEW grouped AS SELECT v, count(*) AS k FROM bag GROUP BY v HAVING count(*) < 3");
+      engine.create("CREATE MATERIALIZED VIEW copied AS SELECT k, v FROM bag").commit();
+      for (int epoch = 0; epoch < 120; epoch++) {
+        changeInputs(8, 6);
+        if (epoch == 60) {
+          engine.create(
+              "CREATE MATERIALIZED VIEW v AS SELECT k, v FROM %1$s UNION ALL SELECT v, k FROM %1$s"
+                  .formatted(input));
+        }
+        engine.step();
+      }
+      engine.commit();
+      compareByText("v");
     }
   }
 

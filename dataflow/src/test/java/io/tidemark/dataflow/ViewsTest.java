@@ -74,13 +74,17 @@ class ViewsTest {
   void anErrorFailsOnlyItsOwnKeyAndOnlyWhileItsRowExists() {
     view("v", "SELECT k, sum(10 / n) FROM t GROUP BY k");
     view("downstream", "SELECT count(*) FROM v WHERE sum > 0");
+    view("halves", "SELECT k % 2 AS half, count(sum) FROM v GROUP BY 1");
     engine.insert("t", "1,5,0", "2,0,0", "2,5,0").commit();
     assertThat(engine.lookUp("v", "1")).containsExactly("1,2.0000000000000000");
     assertThatThrownBy(() -> engine.lookUp("v", "2"))
         .hasMessage("division by zero in materialized view \"v\", row (2)");
     assertThatThrownBy(() -> engine.read("downstream")).hasMessage("division by zero");
+    assertThat(engine.lookUp("halves", "1")).containsExactly("1,1");
+    assertThatThrownBy(() -> engine.lookUp("halves", "0")).hasMessageContaining("division by zero");
 
     assertThat(engine.delete("t", "2,0,0").commit().read("downstream")).containsExactly("2");
+    assertThat(engine.read("halves")).containsExactly("0,1", "1,1");
   }
 
   @Test

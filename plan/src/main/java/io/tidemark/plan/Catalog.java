@@ -49,7 +49,9 @@ public record Catalog(long version, int nextId, List<Relation> userRelations, Li
   }
 
   public Optional<Relation> find(RelationId id) {
-    return relations().filter(relation -> relation.id().equals(id)).findFirst();
+    return SkippedRows.viewOf(id)
+        .<Relation>map(SkippedRows::of)
+        .or(() -> relations().filter(relation -> relation.id().equals(id)).findFirst());
   }
 
   public Relation get(RelationId id) {

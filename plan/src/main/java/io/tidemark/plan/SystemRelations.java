@@ -117,7 +117,8 @@ public final class SystemRelations {
           PROGRESS,
           STORAGE,
           PINS,
-          BUILDS);
+          BUILDS,
+          SkippedRows.OF_ALL_VIEWS);
 
   private SystemRelations() {}
 }

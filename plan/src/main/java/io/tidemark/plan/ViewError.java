@@ -11,4 +11,16 @@ import io.tidemark.types.SqlState;
  * @param rows how many rows cause it or, in an epoch's changes, how many more do
  */
 public record ViewError(
-    RelationId view, SqlState state, String message, String example, long rows) {}
+    RelationId view, SqlState state, String message, String example, long rows) {
+  private static final String UNFINISHED_LOAD = "a table is only partly loaded";
+
+  /** Counts the shards' tables that a building view has begun to load and not finished. */
+  public static ViewError unfinishedLoads(RelationId view, long tables) {
+    return new ViewError(
+        view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, UNFINISHED_LOAD, "", tables);
+  }
+
+  public boolean delays(RelationId build) {
+    return view.equals(build) && message.equals(UNFINISHED_LOAD);
+  }
+}

@@ -11,14 +11,20 @@ import java.util.TreeMap;
 public final class ViewOptions {
   public static final String HISTORY = "history";
   public static final String AVAILABLE = "available";
+  public static final String ON_ERROR = "on_error";
+  public static final String SKIP = "skip";
   public static final String SHARD_BY = "shard_by";
   public static final String ALL_COLUMNS = "all_columns";
 
   private static final SortedMap<String, List<String>> VALUES =
       new TreeMap<>(
           Map.of(
-              HISTORY, List.of("all", AVAILABLE),
-              SHARD_BY, List.of("first_column", ALL_COLUMNS)));
+              HISTORY,
+              List.of("all", AVAILABLE),
+              ON_ERROR,
+              List.of("fail", SKIP),
+              SHARD_BY,
+              List.of("first_column", ALL_COLUMNS)));
 
   private ViewOptions() {}
 

@@ -109,7 +109,9 @@ final class Database {
             request,
             catalog,
             shards.get(Dataflow.SINGLETON_SHARD),
-            (table, changes) -> dataflow.tableChanged(table, changes, this::phase));
+            (table, changes) ->
+                dataflow.tableChanged(
+                    table, changes, shards.getFirst(), new Dataflow.EpochContext(0, this::phase)));
     runEpoch();
     return Transaction.rowCount(result);
   }

@@ -134,6 +134,7 @@ final class Builds {
     BuildProgress progress = epoch.builds().get(view);
     return progress != null
         && started.containsKey(view)
+        && epoch.errors().stream().noneMatch(error -> error.delays(view))
         && progress.loadedShards() == state.placement().shards().size()
         && progress.offsets().entrySet().stream()
             .allMatch(own ->

@@ -9,7 +9,6 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.KeyCodec;
-import io.tidemark.types.text.TextFormat;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -86,10 +85,10 @@ public final class GroupDecoder {
         : errors.entrySet().stream().map(e -> new RowFailure(e.getKey(), e.getValue())).toList();
   }
 
-  /** Returns the key of one of the last batch's rows, as text. */
-  public String describe(BytesVector keys, int row) {
+  /** Returns the key of one of the last batch's rows, in new vectors. */
+  public Vector[] keyOf(BytesVector keys, int row) {
     Vector[] key = Batch.vectorsOf(spec.keyTypes());
     keyCodec.decode(keys, new int[] {storedRows[row]}, 1, key);
-    return TextFormat.formatRow(spec.keyTypes(), key, 0);
+    return key;
   }
 }

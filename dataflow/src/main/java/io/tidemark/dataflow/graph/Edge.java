@@ -23,6 +23,9 @@ public record Edge(Origin origin, Traits atOrigin, Pipeline pipeline) {
   /** One row without columns, which comes once, with the singleton shard. */
   public record Once() implements Origin {}
 
+  /** The rows that fail anywhere in a view, as text with their errors. */
+  public record Failures(RelationId view) implements Origin {}
+
   /** An earlier node of the same view. */
   public record Upstream(int node) implements Origin {}
 

@@ -140,14 +140,17 @@ public final class Schedule {
       case Edge.Upstream(int node) -> Optional.of(requireNonNull(tasksByView.get(view)).get(node));
       case Edge.Stored(RelationId id) ->
           Optional.ofNullable(tasksByView.get(id)).map(List::getLast);
-      case Edge.Events _, Edge.Once _ -> Optional.empty();
+      case Edge.Events _, Edge.Once _, Edge.Failures _ -> Optional.empty();
     };
   }
 
   private int stageOf(RelationId view, Edge edge) {
-    return edge.origin() instanceof Edge.Events
-        ? 0
-        : producer(view, edge).map(Task::stage).orElse(FIRST_SHARD_STAGE);
+    return switch (edge.origin()) {
+      case Edge.Events _ -> 0;
+      case Edge.Failures(RelationId failing) ->
+          requireNonNull(tasksByView.get(failing)).getLast().stage();
+      default -> producer(view, edge).map(Task::stage).orElse(FIRST_SHARD_STAGE);
+    };
   }
 
   /** A table's changes come outside any run of a stage, so they always travel in parcels. */

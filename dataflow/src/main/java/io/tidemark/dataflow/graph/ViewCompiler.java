@@ -9,6 +9,7 @@ import io.tidemark.dataflow.topn.ListedTopN;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.SortKey;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.SqlException;
@@ -34,7 +35,7 @@ final class ViewCompiler {
   /** The nodes that may work in any shard, and so go where their reader wants their rows. */
   private final Set<Integer> movable = new HashSet<>();
 
-  private int nextPart = ViewGraph.STORED_PART + 1;
+  private int nextPart = ViewGraph.FIRST_OPERATOR_PART;
 
   ViewCompiler(Relation.View view, ViewGraphs others) {
     this.view = view;
@@ -61,7 +62,9 @@ final class ViewCompiler {
     if (view.isIndex()) {
       return stored(new Input(rows, indexPlacement(rows.getFirst()), view.indexKey()));
     }
-    if (rows.size() == 1
+    // The errors of an aggregate that is its own table arise in reads, too late to be skipped.
+    if (!SkippedRows.areKept(view)
+        && rows.size() == 1
         && rows.getFirst().origin() instanceof Edge.Upstream
         && nodes.getLast() instanceof Node.Grouping grouping) {
       return storedIn(grouping, rows.getFirst().pipeline());

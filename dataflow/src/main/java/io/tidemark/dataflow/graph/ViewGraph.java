@@ -13,4 +13,10 @@ import java.util.List;
 public record ViewGraph(Relation relation, List<Node> nodes, Pipeline output, Traits traits) {
   /** The part of the table that holds a relation's own rows. */
   public static final int STORED_PART = 0;
+
+  /** The part that says how far a building view has loaded the tables that it reads. */
+  public static final int LOAD_PROGRESS_PART = 1;
+
+  static final int SKIPPED_ROWS_PART = 2;
+  static final int FIRST_OPERATOR_PART = 3;
 }

@@ -3,6 +3,7 @@ package io.tidemark.dataflow.graph;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.Upserts;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.RelationId;
@@ -36,9 +37,11 @@ public final class ViewGraphs {
     return graph;
   }
 
-  /** Returns the graph that keeps a relation's rows, if the dataflow keeps them. */
+  /** Returns the graphs that keep a relation's rows, if the dataflow keeps them. */
   Stream<ViewGraph> maintaining(Relation relation) {
     return switch (relation) {
+      case Relation.View view when SkippedRows.areKept(view) ->
+          Stream.of(of(view), skippedRowsOf(view.id()));
       case Relation.View view -> Stream.of(of(view));
       case Relation.Source source when Upserts.feed(source) -> Stream.of(of(source));
       default -> Stream.empty();
@@ -57,6 +60,20 @@ public final class ViewGraphs {
         List.of(node),
         Pipeline.identity(source.types()),
         new Traits(byKey, source.primaryKey(), true));
+  }
+
+  /** Returns the graph that stores the rows that a view sets aside. */
+  public static ViewGraph skippedRowsOf(RelationId view) {
+    Relation table = SkippedRows.of(view);
+    Traits traits = new Traits(new Placement.Scattered(), null, true);
+    Pipeline rows = Pipeline.identity(table.types());
+    Input input =
+        new Input(List.of(new Edge(new Edge.Failures(view), traits, rows)), traits.placement());
+    return new ViewGraph(
+        table,
+        List.of(new Node.Storing(input, new TableId(view, ViewGraph.SKIPPED_ROWS_PART, false))),
+        rows,
+        traits);
   }
 
   private static Edge events(Relation.Source source, List<SqlType> types) {

@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.heap;
 
 import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.ScanOrder;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
@@ -54,9 +55,12 @@ public final class HeapShard implements ShardWriter {
       throw new InvariantViolation("a range of %s, which has no order".formatted(table));
     }
     boolean resumes = after != null && Arrays.compareUnsigned(after, range.from()) >= 0;
+    NavigableMap<byte[], byte[]> rows = rowsOf(table);
+    if (resumes || table.ordered()) {
+      rows = rows.tailMap(resumes ? after : range.from(), !resumes);
+    }
     int count = 0;
-    for (Map.Entry<byte[], byte[]> row :
-        rowsOf(table).tailMap(resumes ? after : range.from(), !resumes).entrySet()) {
+    for (Map.Entry<byte[], byte[]> row : rows.entrySet()) {
       if (count == limit || (end != null && Arrays.compareUnsigned(row.getKey(), end) >= 0)) {
         break;
       }
@@ -73,6 +77,6 @@ public final class HeapShard implements ShardWriter {
   }
 
   private NavigableMap<byte[], byte[]> rowsOf(TableId table) {
-    return tables.computeIfAbsent(table, _ -> new TreeMap<>(Arrays::compareUnsigned));
+    return tables.computeIfAbsent(table, _ -> new TreeMap<>(ScanOrder.of(table)));
   }
 }

@@ -1,44 +1,59 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.layout.RowReader;
+import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.RowPicker;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** The routes that start at one origin, and which of them are listening just now. */
 final class Audience {
   private final Wiring wiring;
   private final List<Route> listening = new ArrayList<>();
+  private final List<Partial> partial = new ArrayList<>();
+
+  /** Routes that hear only of the stored rows with some keys. */
+  private record Partial(Audience audience, Predicate<byte[]> keys) {
+    int[] rowsAmong(BytesVector storedKeys) {
+      return IntStream.range(0, storedKeys.size)
+          .filter(row -> keys.test(storedKeys.bytes(row)))
+          .toArray();
+    }
+  }
 
   Audience(Wiring wiring) {
     this.wiring = wiring;
   }
 
-  /** Lets only the routes of some views listen, and returns whether there are any. */
-  boolean tuneIn(List<Route> routes, Predicate<RelationId> views) {
+  /** Lets only the routes of some views listen. */
+  void tuneIn(List<Route> routes, Predicate<RelationId> views) {
     listening.clear();
+    partial.clear();
     for (Route route : routes) {
       if (views.test(route.view())) {
         listening.add(route);
       }
     }
-    return isListening();
   }
 
-  boolean tuneIn(List<Route> routes, Dataflow.Backfill backfill, int shard, Dataflow.Phase phase) {
-    return tuneIn(routes, view -> backfill.phase(view, shard) == phase);
+  void addPartial(Audience audience, Predicate<byte[]> keys) {
+    partial.add(new Partial(audience, keys));
   }
 
   boolean isListening() {
-    return !listening.isEmpty();
+    return !listening.isEmpty() || !partial.isEmpty();
   }
 
+  /** Passes on changes of rows that are not stored. */
   void publish(Batch rows) {
     if (rows.size() > 0) {
       for (Route route : listening) {
@@ -48,24 +63,48 @@ final class Audience {
     }
   }
 
+  /** Passes on changes of a user's table. */
+  void publish(Batch rows, StoredLayout layout) {
+    publish(rows);
+    for (Partial some : partial) {
+      List<SqlType> types = layout.relation().types();
+      int[] chosen = some.rowsAmong(layout.keysOf(rows));
+      some.audience.publish(
+          new RowPicker(types, Exprs.allColumns(types.size())).pick(rows, chosen, chosen.length));
+    }
+  }
+
   /** Adds stored rows, also those that hold errors. */
   void publish(RowReader reader, BytesVector keys, BytesVector values) {
-    publish(reader.read(keys, values));
-    publishFailures(reader, 1);
+    send(reader, keys, values, 1);
   }
 
   /** Takes back stored rows that each occur once. */
   void retract(RowReader reader, BytesVector keys, BytesVector values) {
-    Batch rows = reader.read(keys, values);
-    long[] weights = new long[rows.size()];
-    Arrays.fill(weights, -1);
-    publish(new Batch(rows.columns(), rows.size(), weights));
-    publishFailures(reader, -1);
+    send(reader, keys, values, -1);
   }
 
-  private void publishFailures(RowReader reader, long weight) {
+  private void send(RowReader reader, BytesVector keys, BytesVector values, int sign) {
+    Batch rows = reader.read(keys, values);
+    publish(sign > 0 ? rows : retracted(rows));
     for (RowReader.FailedRow row : reader.failures()) {
-      listening.forEach(route -> wiring.sender(route, 1).acceptFailed(row, weight));
+      listening.forEach(route -> wiring.sender(route, 1).acceptFailed(row, sign));
     }
+    for (Partial some : partial) {
+      int[] chosen = some.rowsAmong(keys);
+      some.audience.send(reader, picked(keys, chosen), picked(values, chosen), sign);
+    }
+  }
+
+  private static Batch retracted(Batch rows) {
+    long[] weights = new long[rows.size()];
+    Arrays.fill(weights, -1);
+    return new Batch(rows.columns(), rows.size(), weights);
+  }
+
+  private static BytesVector picked(BytesVector from, int[] rows) {
+    BytesVector picked = new BytesVector();
+    picked.gather(from, rows, rows.length);
+    return picked;
   }
 }

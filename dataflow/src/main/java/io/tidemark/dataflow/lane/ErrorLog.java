@@ -8,14 +8,21 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Counts the rows whose errors cannot be kept under a key of their view. */
+/**
+ * Counts the rows whose errors cannot be kept under a key of their view, or sets them aside if the
+ * view asks for that.
+ */
 final class ErrorLog {
   private static final int MAX_EXAMPLE_CHARS = 500;
 
@@ -23,7 +30,34 @@ final class ErrorLog {
 
   private final Map<Cause, ViewError> errors = new LinkedHashMap<>();
 
+  private final List<ViewError> unfinishedLoads = new ArrayList<>();
+  private final Predicate<RelationId> skipping;
+  private final BiConsumer<RelationId, Batch> skipped;
+
+  ErrorLog(Predicate<RelationId> skipping, BiConsumer<RelationId, Batch> skipped) {
+    this.skipping = skipping;
+    this.skipped = skipped;
+  }
+
+  boolean skips(RelationId view) {
+    return skipping.test(view);
+  }
+
+  void countUnfinishedLoads(RelationId view, int change) {
+    if (change != 0) {
+      unfinishedLoads.add(ViewError.unfinishedLoads(view, change));
+    }
+  }
+
   void add(RelationId view, SqlException error, Supplier<String> row, long weight) {
+    if (skips(view)) {
+      Vector[] columns =
+          Stream.of(error.state().code(), error.getMessage(), row.get())
+              .map(text -> TextFormat.parse(SqlType.TEXT, shortened(text)))
+              .toArray(Vector[]::new);
+      skipped.accept(view, new Batch(columns, 1, new long[] {weight}));
+      return;
+    }
     // What follows a colon quotes the value, which would make a cause of each bad row.
     String message = error.getMessage().split(": ", 2)[0];
     errors.compute(
@@ -62,7 +96,9 @@ final class ErrorLog {
   }
 
   List<ViewError> drain() {
-    List<ViewError> drained = List.copyOf(errors.values());
+    List<ViewError> drained =
+        Stream.concat(errors.values().stream(), unfinishedLoads.stream()).toList();
+    unfinishedLoads.clear();
     errors.clear();
     return drained;
   }

@@ -3,6 +3,7 @@ package io.tidemark.dataflow.lane;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.aggregate.Feed;
 import io.tidemark.dataflow.graph.Route;
+import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.pipeline.RowFailure;
@@ -20,6 +21,7 @@ final class GroupSender extends Sender {
   private final IntFunction<Combiner> combiners;
 
   private final Pipeline keysOnly;
+  private final boolean skips;
   private @Nullable PipelineRunner keyRunner;
 
   GroupSender(Route route, AggregateSpec spec, IntFunction<Combiner> combiners, ErrorLog errors) {
@@ -27,6 +29,7 @@ final class GroupSender extends Sender {
     Feed branch = Feed.of(spec, pipeline.outputs());
     super(route.view(), pipeline.select(branch.columns()), errors);
     feed = branch;
+    skips = errors.skips(route.view());
     this.combiners = combiners;
     keysOnly = pipeline.select(spec.keys());
   }
@@ -35,8 +38,22 @@ final class GroupSender extends Sender {
   void accept(Batch rows) {
     Batch output = runner.run(rows);
     combinerFor(output.size()).add(output, feed);
-    if (!runner.failures().isEmpty()) {
+    if (skips) {
+      runner.failures().forEach(failure -> fail(rows, failure.row(), failure.error()));
+    } else if (!runner.failures().isEmpty()) {
       addFailed(rows, runner.failures());
+    }
+  }
+
+  /** Fails only the row's group, if what is known of the row tells which that is. */
+  @Override
+  void acceptFailed(RowReader.FailedRow row, long weight) {
+    if (skips
+        || keysOnly.columnsRead().stream().anyMatch(column -> row.known()[column].size == 0)) {
+      super.acceptFailed(row, weight);
+    } else {
+      addFailed(
+          new Batch(row.known(), 1, new long[] {weight}), List.of(new RowFailure(0, row.error())));
     }
   }
 

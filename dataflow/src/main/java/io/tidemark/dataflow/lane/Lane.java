@@ -3,10 +3,11 @@ package io.tidemark.dataflow.lane;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.graph.Schedule;
 import io.tidemark.dataflow.layout.StoredLayout;
-import io.tidemark.dataflow.scratch.ScratchBudget;
+import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.storage.ShardWriter;
@@ -33,11 +34,11 @@ public final class Lane implements Dataflow {
   /** Other threads read this without waiting, and may see an earlier task. */
   private Schedule.@Nullable Task running;
 
-  public Lane(Catalog catalog, Schedule schedule, int shardCount, ScratchBudget budget) {
+  public Lane(Catalog catalog, Schedule schedule, int shardCount, MemoryLimits limits) {
     this.catalog = catalog;
     this.schedule = schedule;
     this.shardCount = shardCount;
-    wiring = new Wiring(schedule, shardCount, budget);
+    wiring = new Wiring(schedule, shardCount, limits);
     audience = new Audience(wiring);
   }
 
@@ -69,10 +70,10 @@ public final class Lane implements Dataflow {
   }
 
   @Override
-  public void tableChanged(RelationId table, Batch changes, Backfill backfill) {
-    List<Route> routes = schedule.routesFrom(new Edge.Stored(table));
-    audience.tuneIn(routes, backfill, SINGLETON_SHARD, Phase.LIVE);
-    audience.publish(changes);
+  public void tableChanged(RelationId table, Batch changes, ShardWriter state, EpochContext epoch) {
+    StoredLayout layout = StoredLayout.of(catalog, table);
+    loaderOf(layout, state, epoch).tuneIn(audience);
+    audience.publish(changes, layout);
   }
 
   @Override
@@ -80,7 +81,7 @@ public final class Lane implements Dataflow {
       int stage, int shard, List<byte[]> parcels, ShardWriter state, EpochContext epoch) {
     wiring.inbox.open(parcels);
     if (stage == Schedule.FIRST_SHARD_STAGE && shard == SINGLETON_SHARD) {
-      loadTablesAndConstants(state, epoch.backfill());
+      loadTablesAndConstants(state, epoch);
     }
     for (Schedule.Task task : schedule.tasksIn(stage)) {
       running = task;
@@ -88,9 +89,8 @@ public final class Lane implements Dataflow {
       if (hasRecords(task) || task.node().runsWithoutInput(shard)) {
         run(task, shard, state, epoch);
       }
-      if (task.isStored()
-          && audience.tuneIn(schedule.routesFrom(task), epoch.backfill(), shard, Phase.LOADING)) {
-        NodeRunners.rowsOf(task).load(state, audience);
+      if (task.isStored() && !schedule.routesFrom(task).isEmpty()) {
+        loaderOf(task, shard, state, epoch).advance(() -> NodeRunners.rowsOf(task));
       }
     }
     running = null;
@@ -112,7 +112,7 @@ public final class Lane implements Dataflow {
       inputs.add(wiring.inbox.take(task.firstChannel() + input));
     }
     if (task.isStored()) {
-      audience.tuneIn(schedule.routesFrom(task), epoch.backfill(), shard, Phase.LIVE);
+      loaderOf(task, shard, state, epoch).tuneIn(audience);
     } else {
       audience.tuneIn(schedule.routesFrom(task), _ -> true);
     }
@@ -125,20 +125,32 @@ public final class Lane implements Dataflow {
     wiring.settle();
   }
 
-  private void loadTablesAndConstants(ShardWriter state, Backfill backfill) {
+  private void loadTablesAndConstants(ShardWriter state, EpochContext epoch) {
     for (Relation relation : catalog.userRelations()) {
-      if (relation instanceof Relation.Table table
-          && loadsFrom(new Edge.Stored(table.id()), backfill)) {
-        StoredRows.of(StoredLayout.of(table)).load(state, audience);
+      if (relation instanceof Relation.Table table) {
+        StoredLayout layout = StoredLayout.of(table);
+        loaderOf(layout, state, epoch).advance(() -> StoredRows.of(layout));
       }
     }
-    if (loadsFrom(new Edge.Once(), backfill)) {
-      audience.publish(ONE_EMPTY_ROW);
-    }
+    audience.tuneIn(
+        schedule.routesFrom(new Edge.Once()),
+        view -> epoch.backfill().phase(view, SINGLETON_SHARD) == Phase.LOADING);
+    audience.publish(ONE_EMPTY_ROW);
   }
 
-  private boolean loadsFrom(Edge.Origin origin, Backfill backfill) {
-    return audience.tuneIn(schedule.routesFrom(origin), backfill, SINGLETON_SHARD, Phase.LOADING);
+  private Loader loaderOf(Schedule.Task task, int shard, ShardWriter state, EpochContext epoch) {
+    return new Loader(
+        wiring, ((Node.Unary) task.node()).table(), schedule.routesFrom(task), epoch, shard, state);
+  }
+
+  private Loader loaderOf(StoredLayout table, ShardWriter state, EpochContext epoch) {
+    return new Loader(
+        wiring,
+        table.table(),
+        schedule.routesFrom(new Edge.Stored(table.relation().id())),
+        epoch,
+        SINGLETON_SHARD,
+        state);
   }
 
   @Override

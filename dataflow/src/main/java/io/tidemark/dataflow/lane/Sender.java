@@ -25,7 +25,7 @@ abstract sealed class Sender permits RowSender, GroupSender {
   abstract void accept(Batch rows);
 
   /** Takes a row that has an error in place of its values. The view cannot be right without it. */
-  final void acceptFailed(RowReader.FailedRow row, long weight) {
+  void acceptFailed(RowReader.FailedRow row, long weight) {
     errors.add(view, row.error(), row::key, weight);
   }
 
@@ -35,6 +35,9 @@ abstract sealed class Sender permits RowSender, GroupSender {
 
   private String describe(Batch rows, int row) {
     return ErrorLog.describe(
-        pipeline.inputTypes(), rows, row, pipeline.columnsRead().stream().toArray());
+        pipeline.inputTypes(),
+        rows,
+        row,
+        pipeline.columnsRead().stream().filter(column -> rows.column(column).size > row).toArray());
   }
 }

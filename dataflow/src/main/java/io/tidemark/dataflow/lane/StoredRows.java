@@ -10,36 +10,53 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Reads a whole table of a shard, for a view that is building or a top-N that has run short. */
+/** Reads a table of a shard, for a view that is building or a top-N that has run short. */
 record StoredRows(TableId table, RowReader reader) {
-  private static final int PAGE_ROWS = 1024;
+  private static final int MAX_PAGE_ROWS = 1024;
+  private static final int TYPICAL_ROW_BYTES = 64;
 
   static StoredRows of(StoredLayout layout) {
     return new StoredRows(
         layout.table(), layout.newReader(Exprs.allColumns(layout.relation().columns().size())));
   }
 
-  /** Publishes all rows, those that hold errors too. */
-  void load(ShardReader state, Audience audience) {
-    forEachPage(state, (keys, values) -> audience.publish(reader, keys, values));
+  /**
+   * Publishes about so many bytes of the rows after a key, those that hold errors too.
+   *
+   * @return the key to go on after, or null at the end
+   */
+  byte @Nullable [] load(
+      ShardReader state, byte @Nullable [] after, long maxBytes, Audience audience) {
+    return forEachPage(
+        state, after, maxBytes, (keys, values) -> audience.publish(reader, keys, values));
   }
 
   /** Hands over the rows that hold no error. */
   void scan(ShardReader state, Consumer<Batch> rows) {
-    forEachPage(state, (keys, values) -> rows.accept(reader.read(keys, values)));
+    forEachPage(
+        state, null, Long.MAX_VALUE, (keys, values) -> rows.accept(reader.read(keys, values)));
   }
 
-  private void forEachPage(ShardReader state, BiConsumer<BytesVector, BytesVector> pages) {
+  private byte @Nullable [] forEachPage(
+      ShardReader state,
+      byte @Nullable [] from,
+      long maxBytes,
+      BiConsumer<BytesVector, BytesVector> pages) {
     BytesVector keys = new BytesVector();
     BytesVector values = new BytesVector();
-    byte[] after = null;
+    int pageRows = Math.clamp(maxBytes / TYPICAL_ROW_BYTES, 1, MAX_PAGE_ROWS);
+    byte[] after = from;
+    long bytes = 0;
     do {
       keys.clear();
       values.clear();
-      int count = state.scan(table, KeyRange.ALL, after, PAGE_ROWS, keys, values);
+      int count = state.scan(table, KeyRange.ALL, after, pageRows, keys, values);
       pages.accept(keys, values);
-      after = count == PAGE_ROWS ? keys.bytes(count - 1) : null;
-    } while (after != null);
+      bytes += keys.used + values.used;
+      after = count == pageRows ? keys.bytes(count - 1) : null;
+    } while (after != null && bytes < maxBytes);
+    return after;
   }
 }

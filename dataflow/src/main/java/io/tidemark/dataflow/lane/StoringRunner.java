@@ -23,7 +23,7 @@ final class StoringRunner implements NodeRunner {
       rows.sum(records.keys, records.values);
       rows.addSumsTo(turn.state(), table);
       if (audience.isListening()) {
-        audience.publish(rows.sums());
+        audience.publish(rows::decode, rows.summedRows(), rows.summedCounts());
       }
     }
   }

@@ -5,13 +5,17 @@ import io.tidemark.dataflow.exchange.Destination;
 import io.tidemark.dataflow.exchange.Inbox;
 import io.tidemark.dataflow.exchange.Outbox;
 import io.tidemark.dataflow.exchange.Partitioner;
+import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Input;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.graph.Placement;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.graph.Schedule;
+import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.Rack;
 import io.tidemark.dataflow.scratch.ScratchBudget;
+import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -23,7 +27,8 @@ final class Wiring {
   private static final int FLUSHES_PER_LIFE = 256;
 
   final Inbox inbox;
-  private final ErrorLog errors = new ErrorLog();
+  final ErrorLog errors;
+  final MemoryLimits limits;
   private final Schedule schedule;
   private final int shardCount;
   private final SortedMap<Integer, Outbox> outboxesByStage = new TreeMap<>();
@@ -37,7 +42,10 @@ final class Wiring {
   private final List<Rack<?>> racks;
   private int flushes;
 
-  Wiring(Schedule schedule, int shardCount, ScratchBudget budget) {
+  Wiring(Schedule schedule, int shardCount, MemoryLimits limits) {
+    this.limits = limits;
+    ScratchBudget budget = limits.scratch();
+    errors = new ErrorLog(view -> !skippedRoutes(view).isEmpty(), this::setAside);
     this.schedule = schedule;
     this.shardCount = shardCount;
     inbox = new Inbox(schedule.channelCount());
@@ -88,6 +96,14 @@ final class Wiring {
       inbox.releaseMemory();
     }
     return new Dataflow.Output(parcels, errors.drain());
+  }
+
+  private List<Route> skippedRoutes(RelationId view) {
+    return schedule.routesFrom(new Edge.Failures(view));
+  }
+
+  private void setAside(RelationId view, Batch row) {
+    skippedRoutes(view).forEach(route -> sender(route, 1).accept(row));
   }
 
   private Sender newSender(int number) {

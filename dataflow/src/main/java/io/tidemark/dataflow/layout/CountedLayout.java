@@ -4,6 +4,8 @@ import io.tidemark.dataflow.graph.Placement;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
 import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
 import java.util.BitSet;
 import java.util.List;
 
@@ -33,6 +35,11 @@ record CountedLayout(Relation relation, TableId table, Placement placement, List
   @Override
   public RowReader newReader(BitSet wanted) {
     return new CountedRows(relation.types(), keyOrder)::decode;
+  }
+
+  @Override
+  public BytesVector keysOf(Batch rows) {
+    return new CountedRows(relation.types(), keyOrder).encodeRows(rows);
   }
 
   @Override

@@ -81,14 +81,18 @@ public final class CountedRows {
   }
 
   /** Returns the rows of the last {@link #sum}. */
-  public Batch sums() {
-    return decode(summedRows, summedCounts);
+  public BytesVector summedRows() {
+    return summedRows;
+  }
+
+  public BytesVector summedCounts() {
+    return summedCounts;
   }
 
   /** Returns the same changes with each row once. */
   Batch consolidate(Batch changes) {
     sum(encodeRows(changes), encodeWeights(changes));
-    return sums();
+    return decode(summedRows, summedCounts);
   }
 
   /** Applies the last {@link #sum} to a table. */

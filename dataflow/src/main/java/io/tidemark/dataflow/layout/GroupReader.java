@@ -7,13 +7,19 @@ import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.pipeline.RowFailure;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import io.tidemark.types.codec.KeyCodec;
+import io.tidemark.types.text.TextFormat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
 /** Reads an aggregate's table through a pipeline, computing only what the wanted columns need. */
 public final class GroupReader implements RowReader {
+  private final List<SqlType> keyTypes;
+  private final Pipeline output;
   private final GroupDecoder decoder;
   private final PipelineRunner runner;
   private final int[] wanted;
@@ -21,6 +27,8 @@ public final class GroupReader implements RowReader {
   private final List<FailedRow> failures = new ArrayList<>();
 
   public GroupReader(AggregateSpec spec, Pipeline output, BitSet wanted) {
+    keyTypes = spec.keyTypes();
+    this.output = output;
     Pipeline narrowed = output.select(wanted.stream().boxed().toList());
     decoder = new GroupDecoder(spec, narrowed.columnsRead());
     runner = new PipelineRunner(narrowed);
@@ -33,12 +41,23 @@ public final class GroupReader implements RowReader {
     Batch rows = runner.run(decoder.decode(keys, values), decoder.failures());
     failures.clear();
     for (RowFailure failure : runner.failures()) {
-      failures.add(new FailedRow(failure.error(), decoder.describe(keys, failure.row())));
+      failures.add(failedRow(failure.error(), decoder.keyOf(keys, failure.row())));
     }
     for (int i = 0; i < wanted.length; i++) {
       columns[wanted[i]] = rows.column(i);
     }
     return new Batch(columns, rows.size());
+  }
+
+  private FailedRow failedRow(SqlException error, Vector[] key) {
+    Vector[] known = Batch.vectorsOf(output.types());
+    for (int column = 0; column < known.length; column++) {
+      int origin = output.originOf(column);
+      if (origin >= 0 && origin < key.length && KeyCodec.isLossless(keyTypes.get(origin))) {
+        known[column] = key[origin];
+      }
+    }
+    return new FailedRow(error, TextFormat.formatRow(keyTypes, key, 0), known);
   }
 
   @Override

@@ -4,6 +4,8 @@ import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Relation;
 import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
 import java.util.BitSet;
 import java.util.List;
@@ -35,6 +37,11 @@ record GroupedLayout(Relation relation, Node.Grouping grouping, Pipeline output)
   @Override
   public RowReader newReader(BitSet wanted) {
     return new GroupReader(grouping.spec(), output, wanted);
+  }
+
+  @Override
+  public BytesVector keysOf(Batch rows) {
+    throw new InvariantViolation(relation.name() + " is no user's table");
   }
 
   @Override

@@ -28,6 +28,11 @@ record KeyedLayout(Relation relation, TableId table, List<Integer> keyColumns, i
   }
 
   @Override
+  public BytesVector keysOf(Batch rows) {
+    return newFormat().encodeKeys(rows.columns(), null, rows.size());
+  }
+
+  @Override
   public RowWriter newWriter() {
     RowFormat format = newFormat();
     CountedRows netChanges = new CountedRows(relation.types(), keyOrder());

@@ -4,6 +4,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.Vector;
 import java.util.List;
 
 /** Turns what a shard stores into rows, as {@link RowDecoder} does, but lists those that fail. */
@@ -15,8 +16,12 @@ public interface RowReader {
     return List.of();
   }
 
-  /** A stored row that has an error in place of its values, with its key as text. */
-  record FailedRow(SqlException error, String key) {
+  /**
+   * A stored row that has an error in place of its values, with its key as text.
+   *
+   * @param known the row's columns, of which only those that come from its key are not empty
+   */
+  record FailedRow(SqlException error, String key, Vector[] known) {
     SqlException in(Relation view) {
       return new SqlException(
           error.state(),

@@ -7,14 +7,17 @@ import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.graph.ViewGraphs;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.Upserts;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * How the rows of a view, a user's table or an upsert source are stored. It is immutable, and the
@@ -47,6 +50,10 @@ public sealed interface StoredLayout permits GroupedLayout, CountedLayout, Keyed
   }
 
   static StoredLayout of(Relation.Table table) {
+    Optional<RelationId> skippingView = SkippedRows.viewOf(table.id());
+    if (skippingView.isPresent()) {
+      return of(ViewGraphs.skippedRowsOf(skippingView.get()));
+    }
     boolean keyed = !table.primaryKey().isEmpty();
     TableId id = new TableId(table.id(), ViewGraph.STORED_PART, keyed);
     return keyed
@@ -106,6 +113,9 @@ public sealed interface StoredLayout permits GroupedLayout, CountedLayout, Keyed
 
   /** Like {@link #newDecoder}, for callers that go on past rows with errors. */
   RowReader newReader(BitSet wanted);
+
+  /** Returns the keys under which a user's table stores these rows. */
+  BytesVector keysOf(Batch rows);
 
   /** Returns a writer of a user's table, for one thread. */
   RowWriter newWriter();

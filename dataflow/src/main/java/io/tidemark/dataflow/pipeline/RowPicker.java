@@ -8,17 +8,17 @@ import java.util.BitSet;
 import java.util.List;
 
 /** Copies some rows of a batch into vectors of its own, leaving out the columns nobody needs. */
-final class RowPicker {
+public final class RowPicker {
   private final Vector[] columns;
   private final int[] needed;
   private long[] weights = {};
 
-  RowPicker(List<SqlType> types, BitSet needed) {
+  public RowPicker(List<SqlType> types, BitSet needed) {
     columns = Batch.vectorsOf(types);
     this.needed = needed.stream().toArray();
   }
 
-  Batch pick(Batch from, int[] rows, int count) {
+  public Batch pick(Batch from, int[] rows, int count) {
     for (int column : needed) {
       columns[column].clear();
       columns[column].gather(from.column(column), rows, count);

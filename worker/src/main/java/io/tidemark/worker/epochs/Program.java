@@ -52,8 +52,11 @@ final class Program {
     epoch.loads().forEach(load -> loads.put(load.view(), load));
     return (view, shard) -> {
       EpochPlan.Load load = loads.get(view);
-      if (load == null || shard < load.from()) {
+      if (load == null) {
         return Dataflow.Phase.LIVE;
+      }
+      if (shard < load.from()) {
+        return Dataflow.Phase.CONTINUING;
       }
       return shard < load.to() ? Dataflow.Phase.LOADING : Dataflow.Phase.WAITING;
     };

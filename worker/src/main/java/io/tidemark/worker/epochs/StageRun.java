@@ -71,7 +71,8 @@ final class StageRun {
         writes.run(
             epoch.program.catalog(),
             shard.writer(),
-            (table, changes) -> dataflow.tableChanged(table, changes, epochContext.backfill()));
+            (table, changes) ->
+                dataflow.tableChanged(table, changes, shard.writer(), epochContext));
       }
       dataflow.runStage(
           stage,

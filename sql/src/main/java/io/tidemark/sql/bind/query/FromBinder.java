@@ -6,6 +6,7 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SkippedRows;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
@@ -31,6 +32,7 @@ import io.tidemark.sql.subquery.Subqueries;
 import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -141,7 +143,10 @@ final class FromBinder {
             : List.of();
     List<Output> visible = binding.inputs().visible(relation, Output.of(relation, columns));
     return new Bound(
-        new Node.Scan(relation.id(), columns), namespace(name, alias, visible, primaryKey));
+        relation.equals(SkippedRows.OF_ALL_VIEWS)
+            ? skippedRows(columns)
+            : new Node.Scan(relation.id(), columns),
+        namespace(name, alias, visible, primaryKey));
   }
 
   private BoundQuery queryOf(Relation.PlainView view) {
@@ -149,6 +154,23 @@ final class FromBinder {
         (CreatePlainViewContext)
             ScriptParser.parse(view.definition().sql()).getFirst().definition();
     return queries.bind(create.query(), Scope.ROOT).materialized(binding);
+  }
+
+  private Node skippedRows(List<ColumnRef> columns) {
+    List<Node.Branch> branches = new ArrayList<>();
+    for (Relation.View view : binding.catalog().views().filter(SkippedRows::areKept).toList()) {
+      if (!view.building()) {
+        Relation table = SkippedRows.of(view.id());
+        List<ColumnRef> own = binding.ids().next(table.types());
+        branches.add(
+            new Node.Branch(
+                new Node.Scan(table.id(), own),
+                Exprs.concat(List.of(new Expr.Literal(view.name(), SqlType.TEXT)), own)));
+      }
+    }
+    return branches.isEmpty()
+        ? new Node.Values(List.of(), columns)
+        : new Node.Union(branches, columns);
   }
 
   private static Bound cross(Bound left, Bound right) {

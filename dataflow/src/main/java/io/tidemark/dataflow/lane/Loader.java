@@ -1,0 +1,109 @@
+package io.tidemark.dataflow.lane;
+
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.Dataflow.Phase;
+import io.tidemark.dataflow.graph.Route;
+import io.tidemark.dataflow.graph.ViewGraph;
+import io.tidemark.storage.ScanOrder;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Feeds building views the stored rows of one relation in one shard, a bounded part in each epoch.
+ * Between parts the shard stores the last key that a view has got, and the view hears only of
+ * changes up to that key.
+ */
+record Loader(
+    Wiring wiring,
+    TableId table,
+    List<Route> routes,
+    Dataflow.EpochContext epoch,
+    int shard,
+    ShardWriter state) {
+  /** Lets the views listen that have any of the rows. */
+  void tuneIn(Audience audience) {
+    SortedMap<RelationId, byte[]> unfinished = new TreeMap<>();
+    for (RelationId view : viewsIn(Phase.CONTINUING)) {
+      lastLoaded(view).ifPresent(key -> unfinished.put(view, key));
+    }
+    audience.tuneIn(
+        routes,
+        view ->
+            switch (epoch.backfill().phase(view, shard)) {
+              case WAITING, LOADING -> false;
+              case CONTINUING, LIVE -> !unfinished.containsKey(view);
+            });
+    unfinished.forEach((view, last) -> {
+      Comparator<byte[]> order = ScanOrder.of(table);
+      audience.addPartial(audienceOf(view), key -> order.compare(key, last) <= 0);
+    });
+  }
+
+  /** Loads the next part for each view that lacks some, once the epoch's changes are stored. */
+  void advance(Supplier<StoredRows> rows) {
+    for (RelationId view : viewsIn(Phase.LOADING)) {
+      load(view, rows.get(), null);
+    }
+    for (RelationId view : viewsIn(Phase.CONTINUING)) {
+      lastLoaded(view).ifPresent(key -> load(view, rows.get(), key));
+    }
+  }
+
+  private void load(RelationId view, StoredRows rows, byte @Nullable [] after) {
+    byte[] last = rows.load(state, after, wiring.limits.loadBytes(), audienceOf(view));
+    if (after == null && last == null) {
+      return;
+    }
+    BytesVector value = new BytesVector();
+    if (last == null) {
+      value.addNull();
+    } else {
+      value.add(last);
+    }
+    state.put(progressOf(view), progressKey(), value);
+    wiring.errors.countUnfinishedLoads(view, (last == null ? 0 : 1) - (after == null ? 0 : 1));
+  }
+
+  private Optional<byte[]> lastLoaded(RelationId view) {
+    BytesVector value = new BytesVector();
+    state.get(progressOf(view), progressKey(), value);
+    return value.isNull(0) ? Optional.empty() : Optional.of(value.bytes(0));
+  }
+
+  private Set<RelationId> viewsIn(Phase phase) {
+    Set<RelationId> views = new TreeSet<>();
+    for (Route route : routes) {
+      if (epoch.backfill().phase(route.view(), shard) == phase) {
+        views.add(route.view());
+      }
+    }
+    return views;
+  }
+
+  private Audience audienceOf(RelationId view) {
+    Audience audience = new Audience(wiring);
+    audience.tuneIn(routes, view::equals);
+    return audience;
+  }
+
+  private static TableId progressOf(RelationId view) {
+    return new TableId(view, ViewGraph.LOAD_PROGRESS_PART, false);
+  }
+
+  private BytesVector progressKey() {
+    BytesVector key = new BytesVector();
+    key.add(table.relation().toString());
+    return key;
+  }
+}
