@@ -22,8 +22,8 @@ public final class ConfirmationBatches {
   /** With fewer clients, each may be waiting for its answer to send the next query. */
   private static final int CROWD_SESSIONS = 64;
 
-  /** Below 4,000 queries a second, a period would gather too few to be worth the delay. */
-  private static final long CROWD_GAP_NANOS = 250_000;
+  /** Below 2,000 queries a second, a period would gather too few to be worth the delay. */
+  private static final long CROWD_GAP_NANOS = 500_000;
 
   private static final int QUERIES_PER_ESTIMATE = 256;
 
