@@ -20,6 +20,7 @@ public interface SourceMonitor extends AutoCloseable {
    * @param identity differs if the log is recreated under the same name
    * @param starts each partition's earliest offset
    * @param ends the offset after each partition's last committed event
+   * @param askedMillis the wall time before the ends were asked for
    */
-  record Found(String identity, long[] starts, long[] ends) implements Finding {}
+  record Found(String identity, long[] starts, long[] ends, long askedMillis) implements Finding {}
 }

@@ -19,7 +19,6 @@ public record EpochResult(
    * @param view the new view that it reads for, or null for the live reader
    * @param offsets the next offset of each of its partitions
    * @param marks those of the offsets
-   * @param oldestUnreadMillis as {@code SourceReader.Backlog} defines it
    * @param failure why it has stopped for good
    */
   public record Reading(
@@ -27,6 +26,5 @@ public record EpochResult(
       @Nullable RelationId view,
       SortedMap<Integer, Long> offsets,
       SortedMap<Integer, Integer> marks,
-      long oldestUnreadMillis,
       @Nullable String failure) {}
 }

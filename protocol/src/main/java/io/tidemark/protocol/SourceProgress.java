@@ -7,7 +7,7 @@ package io.tidemark.protocol;
  * @param origins where each partition began when it was first seen
  * @param offsets each partition's next offset
  * @param marks for each offset, as {@code SourceReader.mark} defines it
- * @param completeMillis the tables hold all of the source's events with earlier record times
+ * @param completeMillis the tables hold all events that the source held at this wall time
  */
 public record SourceProgress(
     String identity, long[] origins, long[] offsets, int[] marks, long completeMillis) {}

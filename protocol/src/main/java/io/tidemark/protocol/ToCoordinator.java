@@ -18,6 +18,7 @@ public sealed interface ToCoordinator {
    *
    * @param sequence rises within an incarnation
    * @param fault why the worker is out of service
+   * @param cold whether its process has yet to run or rehearse the dataflow
    * @param placementVersion the newest placement that it has
    * @param durable what its disk holds
    * @param work its part in the newest generation that it has rolled back to
@@ -29,6 +30,7 @@ public sealed interface ToCoordinator {
       String machine,
       @Nullable String fault,
       Strain strain,
+      boolean cold,
       long placementVersion,
       List<Holding> durable,
       Work work)

@@ -8,6 +8,9 @@ import java.util.SortedSet;
 /** Messages from the leading coordinator to workers. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface ToWorker {
+  /** Gives a worker whose code is cold a plan, with its catalog, to warm up on. */
+  record Rehearse(EpochPlan plan) implements ToWorker {}
+
   /** A placement that is in the log. */
   record Assign(Placement placement) implements ToWorker {}
 

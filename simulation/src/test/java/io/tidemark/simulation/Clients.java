@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.client.Snapshot;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -31,12 +33,19 @@ final class Clients {
   private final SimulatedCluster cluster;
   private final Bank bank;
   private final Referee referee;
+  private final BooleanSupplier wasDiskFullLately;
   private final List<Long> pins = new ArrayList<>();
   private long auditedEpoch;
   private long nextNote;
   private boolean stopped;
 
-  Clients(Simulation simulation, SimulatedCluster cluster, Bank bank, Referee referee) {
+  Clients(
+      Simulation simulation,
+      SimulatedCluster cluster,
+      Bank bank,
+      Referee referee,
+      BooleanSupplier wasDiskFullLately) {
+    this.wasDiskFullLately = wasDiskFullLately;
     this.simulation = simulation;
     this.cluster = cluster;
     this.bank = bank;
@@ -166,8 +175,18 @@ final class Clients {
         session
             .latest()
             .thenCompose(snapshot ->
-                session.cluster().pin(snapshot).thenRun(() -> pins.add(snapshot.epoch()))),
+                session.cluster().pin(snapshot).thenRun(() -> pins.add(snapshot.epoch())))
+            .exceptionallyCompose(failure ->
+                isRefusalForFullDisk(failure)
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(failure)),
         CANNOT_CONNECT_NOW);
+  }
+
+  private boolean isRefusalForFullDisk(Throwable failure) {
+    return failure.getCause() instanceof SqlException e
+        && e.state() == SqlState.INSUFFICIENT_RESOURCES
+        && wasDiskFullLately.getAsBoolean();
   }
 
   private void readSomePin(Session session) {

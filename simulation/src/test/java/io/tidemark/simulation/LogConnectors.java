@@ -4,6 +4,7 @@ import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.Relation;
+import io.tidemark.runtime.Clock;
 import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
@@ -18,7 +19,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Reads each source from the {@link EventLog} of its name. */
-record LogConnectors(Map<String, EventLog> logs) implements Connectors {
+record LogConnectors(Map<String, EventLog> logs, Clock clock) implements Connectors {
   @Override
   public SourceMonitor monitor(Relation.Source source) {
     EventLog log = logs.get(source.name());
@@ -26,7 +27,7 @@ record LogConnectors(Map<String, EventLog> logs) implements Connectors {
       @Override
       public Finding latest() {
         return log.isReachable()
-            ? new Found("log", new long[log.ends().length], log.ends())
+            ? new Found("log", new long[log.ends().length], log.ends(), clock.wallMillis())
             : new Unreachable("the log is down");
       }
 

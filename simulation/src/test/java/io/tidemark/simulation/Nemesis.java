@@ -6,6 +6,7 @@ import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -15,6 +16,9 @@ import java.util.random.RandomGenerator;
  * run, though it may do so often, because two such losses at once can take all copies of an epoch.
  */
 final class Nemesis {
+  /** A status and the refusal that it causes can each be two seconds late. */
+  private static final Duration NEWS_TRAVELS = Duration.ofSeconds(5);
+
   private final Simulation simulation;
   private final RandomGenerator random;
   private final Bank bank;
@@ -22,6 +26,7 @@ final class Nemesis {
   private final List<SimulatedDisk.Image> oldDisks = new ArrayList<>();
   private final List<String> history = new ArrayList<>();
   private boolean stopped;
+  private Duration diskFullUntil = Duration.ZERO;
 
   private enum Fault {
     KILL,
@@ -53,6 +58,10 @@ final class Nemesis {
   /** Returns the faults so far, for a failed run's message. */
   List<String> history() {
     return history;
+  }
+
+  boolean wasDiskFullLately() {
+    return simulation.now().compareTo(diskFullUntil) < 0;
   }
 
   void start() {
@@ -111,7 +120,12 @@ final class Nemesis {
       case OLD_DISK ->
           swapDisk(disk -> disk.restore(oldDisks.get(random.nextInt(oldDisks.size()))));
       case DAMAGED_DISK -> swapDisk(disk -> disk.flipRandomByte(_ -> true));
-      case FULL_DISK -> victim.disk().setCapacity(victim.disk().usedBytes());
+      case FULL_DISK -> {
+        victim.disk().setCapacity(victim.disk().usedBytes());
+        diskFullUntil =
+            Collections.max(
+                List.of(diskFullUntil, simulation.now().plus(length).plus(NEWS_TRAVELS)));
+      }
       case FAILING_FSYNC -> victim.disk().failSyncs(true);
     }
     simulation.schedule(length, undo);

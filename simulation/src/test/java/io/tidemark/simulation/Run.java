@@ -36,9 +36,9 @@ final class Run {
 
   private Run(long seed) {
     simulation = new Simulation(seed);
-    cluster = new SimulatedCluster(simulation, 3 + (int) (seed % 3), new LogConnectors(bank.logs));
-    clients = new Clients(simulation, cluster, bank, referee);
+    cluster = new SimulatedCluster(simulation, 3 + (int) (seed % 3), bank.logs);
     nemesis = new Nemesis(simulation, bank);
+    clients = new Clients(simulation, cluster, bank, referee, nemesis::wasDiskFullLately);
     simulation.afterEveryStep(referee::rule);
     if (LoggerFactory.getLogger(Run.class).isInfoEnabled()) {
       simulation.afterEveryStep(() -> MDC.put("simulation", simulation.now().toString()));

@@ -1,6 +1,5 @@
 package io.tidemark.simulation;
 
-import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLogs;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
@@ -12,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,7 +25,7 @@ final class SimulatedCluster {
   private final Simulation simulation;
   private final SortedMap<NodeId, Session> sessions = new TreeMap<>();
 
-  SimulatedCluster(Simulation simulation, int nodes, Connectors connectors) {
+  SimulatedCluster(Simulation simulation, int nodes, Map<String, EventLog> logs) {
     this.simulation = simulation;
     simulation.network().requireIntroductions();
     List<NodeId> names = IntStream.range(0, nodes).mapToObj(i -> new NodeId("n" + i)).toList();
@@ -56,7 +56,8 @@ final class SimulatedCluster {
                   sessions.put(
                       name,
                       new Session(
-                          Roles.start(config, platform, connectors).orElseThrow(),
+                          Roles.start(config, platform, new LogConnectors(logs, platform.clock()))
+                              .orElseThrow(),
                           platform.newLoop("session"))));
       if (coordinates) {
         ReplicatedLogs.create(node.disk().root(), List.copyOf(coordinators.keySet()));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.plan.Catalog;
+import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ToCoordinator;
@@ -26,6 +27,7 @@ import io.tidemark.types.Stamp;
 import io.tidemark.worker.copies.Copies;
 import io.tidemark.worker.copies.CopyMessage;
 import io.tidemark.worker.copies.Transfers;
+import io.tidemark.worker.epochs.Rehearsal;
 import io.tidemark.worker.sources.Intake;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -57,6 +59,7 @@ public final class Worker {
   private final Platform platform;
   private final Network network;
   private final Settings settings;
+  private final Connectors connectors;
   private final Supplier<Store> storeOpener;
   private final Loop control;
   private final Loop copyLoop;
@@ -74,6 +77,8 @@ public final class Worker {
   private @Nullable String fault;
   private long incarnation;
   private long sequence;
+  private boolean rehearsing;
+  private boolean warm;
 
   /**
    * How a worker runs.
@@ -87,6 +92,7 @@ public final class Worker {
     this.platform = platform;
     this.network = platform.network();
     this.settings = settings;
+    this.connectors = connectors;
     storeOpener = Stores.opener(platform, settings.storeBytes());
     control = platform.newLoop("worker");
     copyLoop = platform.newLoop("copy");
@@ -179,8 +185,24 @@ public final class Worker {
   private void receive(ToWorker message) {
     switch (message) {
       case ToWorker.Assign(Placement next) -> place(next);
-      case ToWorker.Barrier barrier -> inGeneration(current -> current.receive(barrier));
+      case ToWorker.Rehearse(EpochPlan plan) -> rehearse(plan);
+      case ToWorker.Barrier barrier -> {
+        warm = true;
+        inGeneration(current -> current.receive(barrier));
+      }
       case ToWorker.Committed notice -> retain(notice);
+    }
+  }
+
+  private void rehearse(EpochPlan plan) {
+    if (!warm && !rehearsing) {
+      rehearsing = true;
+      new Rehearsal(
+              platform.newLaneLoop("rehearsal"),
+              platform.clock(),
+              connectors,
+              () -> control.execute(() -> warm = true))
+          .start(plan, network.self());
     }
   }
 
@@ -276,6 +298,7 @@ public final class Worker {
             settings.machine(),
             fault,
             strain(),
+            !warm,
             placement.version(),
             durable,
             current == null ? ToCoordinator.Work.idle(0, List.of()) : current.work());

@@ -3,6 +3,7 @@ package io.tidemark.connectors.kafka;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
+import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class KafkaMonitor implements SourceMonitor {
 
   private final TopicLink link;
   private final Loop loop;
+  private final Clock clock;
   private final List<Question> unsent = new ArrayList<>();
   private int unanswered;
 
@@ -42,13 +44,14 @@ final class KafkaMonitor implements SourceMonitor {
   private volatile Finding latest = new Unreachable("no answer from the brokers yet");
   private volatile boolean closed;
 
-  private KafkaMonitor(TopicLink link, Loop loop) {
+  private KafkaMonitor(TopicLink link, Loop loop, Clock clock) {
+    this.clock = clock;
     this.link = link;
     this.loop = loop;
   }
 
   static KafkaMonitor start(TopicLink link, SourceType.Surroundings surroundings) {
-    KafkaMonitor monitor = new KafkaMonitor(link, surroundings.monitorLoop());
+    KafkaMonitor monitor = new KafkaMonitor(link, surroundings.monitorLoop(), surroundings.clock());
     monitor.loop.execute(monitor::step);
     return monitor;
   }
@@ -102,7 +105,7 @@ final class KafkaMonitor implements SourceMonitor {
       unsent.add(new Question(leader, led, ListOffsetsRequest.EARLIEST_TIMESTAMP, starts));
       unsent.add(new Question(leader, led, ListOffsetsRequest.LATEST_TIMESTAMP, ends));
     });
-    return new Found(layout.identity(), starts, ends);
+    return new Found(layout.identity(), starts, ends, clock.wallMillis());
   }
 
   /** Returns whether the question is dealt with: sent, or given up. */

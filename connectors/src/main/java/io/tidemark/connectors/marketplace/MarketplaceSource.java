@@ -63,7 +63,7 @@ public record MarketplaceSource(
         long nowMillis = surroundings.clock().wallMillis();
         long[] ends = new long[marketplace.schedule().partitions()];
         Arrays.setAll(ends, partition -> endOffset(partition, nowMillis));
-        return new Found(identity, new long[ends.length], ends);
+        return new Found(identity, new long[ends.length], ends, nowMillis);
       }
 
       @Override

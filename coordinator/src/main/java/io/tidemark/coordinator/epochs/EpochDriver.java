@@ -5,6 +5,7 @@ import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.LogRecord;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ToCoordinator.Work;
@@ -189,6 +190,19 @@ public final class EpochDriver {
     ToWorker.Barrier barrier = new ToWorker.Barrier(timeMicros, planned.plan());
     epochs.add(new Epoch(planned, barrier, clock.nanos()));
     state.placement().memberNodes().forEach(node -> network.send(node, Channel.WORKER, barrier));
+    inviteToRehearse(planned);
+  }
+
+  private void inviteToRehearse(EpochPlanner.Planned planned) {
+    EpochPlan plan = planned.plan();
+    ToWorker invitation =
+        new ToWorker.Rehearse(
+            new EpochPlan(
+                plan.stamp(), planned.catalog(), plan.eventBudget(), plan.feeds(), List.of()));
+    workers.up().stream()
+        .filter(
+            node -> workers.status(node).cold() && !state.placement().memberNodes().contains(node))
+        .forEach(node -> network.send(node, Channel.WORKER, invitation));
   }
 
   private void resendBarriers() {

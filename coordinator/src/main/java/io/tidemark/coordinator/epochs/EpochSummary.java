@@ -2,7 +2,6 @@ package io.tidemark.coordinator.epochs;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.BuildProgress;
@@ -100,20 +99,7 @@ final class EpochSummary {
   private long completeMillis(EpochPlan.Feed feed, long[] offsets, SourceWatch watch) {
     SourceProgress before = previous.sources().get(feed.source());
     long earlier = before == null ? SourceReader.Backlog.UNKNOWN : before.completeMillis();
-    SourceMonitor.Found found = watch.found(feed.source());
-    if (found == null || !found.identity().equals(feed.identity())) {
-      return earlier;
-    }
-    long nowMillis = timeMicros / 1000;
-    if (!feed.reading()) {
-      return Offsets.behind(offsets, found.ends()).isEmpty() ? nowMillis : earlier;
-    }
-    long oldest =
-        readings(feed, null)
-            .mapToLong(Reading::oldestUnreadMillis)
-            .min()
-            .orElse(SourceReader.UNLIMITED);
-    return Math.max(earlier, Math.min(oldest, nowMillis));
+    return watch.reach(feed.source(), feed.identity(), offsets).orElse(earlier);
   }
 
   private List<ViewError> errors() {

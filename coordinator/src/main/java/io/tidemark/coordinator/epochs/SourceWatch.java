@@ -10,6 +10,7 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ public final class SourceWatch implements AutoCloseable {
   private final Connectors connectors;
   private final SortedMap<RelationId, Watched> watched = new TreeMap<>();
 
-  private record Watched(SourceMonitor monitor, long sinceNanos) {}
+  private record Watched(SourceMonitor monitor, long sinceNanos, LogEnds ends) {}
 
   public SourceWatch(Clock clock, Connectors connectors) {
     this.clock = clock;
@@ -38,7 +39,7 @@ public final class SourceWatch implements AutoCloseable {
         .toList();
   }
 
-  /** Watches the catalog's sources and no others. */
+  /** Watches the catalog's sources and no others, and notes where their logs end. */
   public void follow(Catalog catalog) {
     for (RelationId source : List.copyOf(watched.keySet())) {
       if (catalog.find(source).isEmpty()) {
@@ -47,7 +48,10 @@ public final class SourceWatch implements AutoCloseable {
     }
     for (Relation.Source source : sourcesOf(catalog)) {
       watched.computeIfAbsent(
-          source.id(), _ -> new Watched(connectors.monitor(source), clock.nanos()));
+          source.id(), _ -> new Watched(connectors.monitor(source), clock.nanos(), new LogEnds()));
+      if (finding(source.id()) instanceof SourceMonitor.Found found) {
+        requireNonNull(watched.get(source.id())).ends.add(found);
+      }
     }
   }
 
@@ -60,6 +64,12 @@ public final class SourceWatch implements AutoCloseable {
 
   SourceMonitor.@Nullable Found found(RelationId source) {
     return finding(source) instanceof SourceMonitor.Found found ? found : null;
+  }
+
+  /** Returns a new moment, if there is one, at which the source held nothing past the offsets. */
+  OptionalLong reach(RelationId source, String identity, long[] offsets) {
+    Watched entry = watched.get(source);
+    return entry == null ? OptionalLong.empty() : entry.ends.reach(identity, offsets);
   }
 
   /** Returns whether the source has not answered although it has had the time to. */

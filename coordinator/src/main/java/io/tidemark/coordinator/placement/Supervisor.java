@@ -268,6 +268,9 @@ public final class Supervisor {
         shard.homes().stream()
             .filter(node -> !shard.inSync().contains(node) && !leading.contains(node))
             .forEach(catchingUp::add));
+    workers.up().stream()
+        .filter(node -> workers.status(node).cold() && !leading.contains(node))
+        .forEach(catchingUp::add);
     List<List<NodeId>> candidates = new ArrayList<>();
     for (ShardPlacement shard : shards) {
       List<NodeId> fit = prefer(shard.inSync(), node -> !isOnProbation(node));

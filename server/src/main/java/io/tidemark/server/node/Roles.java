@@ -15,6 +15,9 @@ import java.util.Optional;
 
 /** Starts a node's roles on any platform, real or simulated. */
 public final class Roles {
+  /** What a process needs beside its heap and store: compiled code, classes, stacks and buffers. */
+  private static final long JVM_BYTES = 320 << 20;
+
   private Roles() {}
 
   /** Starts the roles, and returns the connection to the cluster if the node is a gateway. */
@@ -34,7 +37,8 @@ public final class Roles {
     if (config.roles().contains(Role.WORKER)) {
       long storeBytes =
           Math.max(
-              config.memoryBytes() / 4, config.memoryBytes() - Runtime.getRuntime().maxMemory());
+              config.memoryBytes() / 4,
+              config.memoryBytes() - Runtime.getRuntime().maxMemory() - JVM_BYTES);
       Worker.Settings settings =
           new Worker.Settings(
               coordinators, config.advertise(), config.machine(), config.lanes(), storeBytes);

@@ -142,12 +142,7 @@ final class SourceIntake implements AutoCloseable {
 
   private EpochResult.Reading reading(@Nullable RelationId view, Cursor cursor) {
     return new EpochResult.Reading(
-        source.id(),
-        view,
-        cursor.positions(),
-        cursor.marks(),
-        cursor.oldestUnreadMillis(),
-        cursor.failure());
+        source.id(), view, cursor.positions(), cursor.marks(), cursor.failure());
   }
 
   private boolean isAnyReplayClose() {

@@ -1,0 +1,45 @@
+# Keeping epochs rising across gateways
+
+## The problem
+
+A query that starts after another has finished must read the same epoch or a later one, on any
+gateway, with no token and no trust in clocks. At 50,000 queries a second that check is on the
+hottest path. Queries must also go on while a leader is elected.
+
+## Options
+
+| Option | Cost for each batch of queries | During an election | Rests on |
+| --- | --- | --- | --- |
+| Ask the leader, which confirms with a quorum (Raft's read index) | two round trips | waits, about 0.5 s | Raft |
+| Leases: a commit waits until every gateway has heard of it or timed out | none | goes on | bounded clock drift; a dead gateway stalls commits |
+| **Witnesses**: tell a majority of coordinators my newest epoch, and ask for theirs | one round trip, with one remote node where the gateway's process is a coordinator | goes on | majorities meet |
+
+Only the third was built; the other two rows are reasoning. Leases are cheaper, but a paused virtual
+machine stops its monotonic clock too, and then serves an old epoch.
+
+An epoch is served only after a majority has been told of it, so any later round hears of it. The
+witnesses keep that in memory. A restarted one stays silent until its log has caught up, and what it
+had been told was committed, so nothing is forgotten. `model/` checks this, and the black-box checker
+caught a planted stale read 127 times.
+
+## What it costs
+
+At 1.5 million events and 30,000 queries a second on 8 busy cores, the threads that carry the rounds
+(and the heartbeats) took 5.9% of the engine's CPU. Rounds are paced to one in 0.7 ms while queries
+keep arriving; a lone client is never paced. On virtual machines with a 2 ms round trip, this is one
+of a query's three round trips.
+
+## What went wrong
+
+- We assumed that a gateway which is silent has stopped serving. Two of the first 348 simulated seeds
+  had a slow gateway that went on confirming epochs while its heartbeat starved, and a transaction
+  lost its epoch. A round now sends an overdue heartbeat first, and holds its epoch until the
+  callbacks have run.
+- A review found two more ways to lose a transaction's epoch, which the simulation had not: a new
+  leader replaced a lease by the older one in the log, and a late heartbeat of a gateway's earlier
+  process replaced the present one's. Leases are now kept for each process, and inherited as a union.
+- The price is that a gateway which dies keeps about a second's epochs pinned for 12 minutes, or until
+  it restarts.
+- `max_staleness` first trusted a reader that saw nothing unread. After a broker restart the checker
+  got answers that were 19.7 s stale under a 2 s limit: the reader had simply not heard from the
+  broker. Freshness is now proved by end offsets that the coordinator asks for (`LogEnds`).
