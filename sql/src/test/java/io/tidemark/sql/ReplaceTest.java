@@ -111,6 +111,14 @@ class ReplaceTest {
   }
 
   @Test
+  void aPlainViewHasNoRowsToCopyOrIndex() {
+    run("create view w as table t");
+
+    assertThat(error("copy w to stdout").state()).isEqualTo(SqlState.WRONG_OBJECT_TYPE);
+    assertThat(error("create index on w (a)").state()).isEqualTo(SqlState.WRONG_OBJECT_TYPE);
+  }
+
+  @Test
   void aPlainViewOverASourceServesOnlyMaterializedViews() {
     run("create source s (a int) with (connector = 'kafka')");
     run("create view positive as select a from s where a > 0");

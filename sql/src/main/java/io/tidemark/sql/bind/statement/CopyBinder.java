@@ -13,6 +13,7 @@ import io.tidemark.sql.grammar.SqlParser.CopyOptionContext;
 import io.tidemark.sql.grammar.SqlParser.LegacyCopyOptionContext;
 import io.tidemark.sql.logical.Node;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.util.List;
 import java.util.Map;
 
@@ -34,6 +35,12 @@ final class CopyBinder {
     }
     if (reads) {
       Relation relation = binding.readable(copy.qualifiedName());
+      if (relation instanceof Relation.PlainView) {
+        throw Errors.of(
+            SqlState.WRONG_OBJECT_TYPE,
+            "cannot copy from view \"%s\"; use COPY (SELECT ...) TO",
+            relation.name());
+      }
       List<ColumnRef> columns = binding.ids().next(relation.types());
       List<Output> all = Output.of(relation, columns);
       List<Output> outputs =
