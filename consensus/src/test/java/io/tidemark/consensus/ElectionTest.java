@@ -25,6 +25,27 @@ class ElectionTest {
   }
 
   @Test
+  void leadersThatKeepStallingAreWaitedForUntilTheStallsEnd() {
+    for (int seed = 0; seed < 20; seed++) {
+      var cluster = TestCluster.running(seed, 3 + seed % 2 * 2);
+      for (int stall = 0; stall < 30; stall++) {
+        SimulatedNode leader = cluster.leader();
+        leader.pause();
+        cluster.simulation.runFor(SECOND);
+        leader.resume();
+        cluster.simulation.runFor(Duration.ofMillis(100));
+        cluster.awaitHealth(SECOND.multipliedBy(5));
+      }
+      assertThat(cluster.elections).as("elections in 30 stalls").isLessThan(15);
+
+      cluster.simulation.runFor(SECOND.multipliedBy(15));
+      cluster.leader().crash();
+
+      cluster.awaitCommit(Duration.ofMillis(700));
+    }
+  }
+
+  @Test
   void slowDisksCauseNoElection() {
     var cluster = TestCluster.running(1, 3);
     cluster.nodes().forEach(node -> node.slowLoops("log-disk"::equals, Duration.ofSeconds(2)));

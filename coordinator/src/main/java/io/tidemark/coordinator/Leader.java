@@ -1,5 +1,7 @@
 package io.tidemark.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.epochs.BuildMeter;
@@ -41,8 +43,6 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   static final Duration PIN_LIFETIME = Duration.ofMinutes(12);
 
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
-  private static final long STALL_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long LONGEST_STALL_NANOS = Duration.ofMinutes(5).toNanos();
   private static final long CHECK_NANOS = Duration.ofMillis(50).toNanos();
   private static final long GROW_NANOS = Duration.ofMillis(300).toNanos();
 
@@ -59,6 +59,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final SourceWatch watch;
   private final BuildMeter meter;
   private final Pacing pacing = new Pacing();
+  private final Patience patience = new Patience();
   private final long author;
   private final long startedNanos;
   private final Map<Long, Long> pinSeenNanos = new HashMap<>();
@@ -70,7 +71,6 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private long generationNanos;
   private long checkedNanos;
   private long grownNanos;
-  private long stallNanos = STALL_NANOS;
   private @Nullable String loggedObstacle;
 
   Leader(
@@ -167,6 +167,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     placedNanos = clock.nanos();
     if (newGeneration) {
       generationNanos = placedNanos;
+      patience.generationStarted();
       driver = new EpochDriver(platform, state, workers, watch, pacing, this);
     }
   }
@@ -180,7 +181,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     append(new LogRecord.Commit(predecessor, epoch, floor, gateways.holds(history)));
     proposed = epoch.stamp();
     meter.observe();
-    stallNanos = Math.max(STALL_NANOS, stallNanos - stallNanos / 8);
+    patience.committed(requireNonNull(driver).overdueNanos());
   }
 
   @Override
@@ -204,8 +205,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       recover("the last one has no driver");
     } else if (failed.isPresent()) {
       recover(failed.get() + " failed or restarted");
-    } else if (driver.overdueNanos() > stallNanos && breakStall(driver)) {
-      stallNanos = Math.min(LONGEST_STALL_NANOS, 2 * stallNanos);
+    } else if (driver.overdueNanos() > patience.forMessagesNanos() && breakStall(driver)) {
+      patience.ranOut();
     } else {
       boolean grow = clock.nanos() - grownNanos > GROW_NANOS;
       grownNanos = grow ? clock.nanos() : grownNanos;
@@ -230,7 +231,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     SortedMap<NodeId, List<NodeId>> stragglers = stalled.stragglers();
     Optional<NodeId> culprit = Blame.culprit(stragglers, Supervisor.inSyncNodes(placement).size());
     // Work that is merely slow gets longer, since a rollback would only start it again.
-    if (stragglers.isEmpty() || (culprit.isEmpty() && stalled.overdueNanos() < 5 * stallNanos)) {
+    boolean atWork = stragglers.values().stream().anyMatch(List::isEmpty);
+    if (stragglers.isEmpty()
+        || (atWork && stalled.overdueNanos() < patience.forWorkNanos())
+        || (culprit.isEmpty() && stalled.overdueNanos() < 5 * patience.forMessagesNanos())) {
       return false;
     }
     culprit.ifPresent(supervisor::distrust);

@@ -7,7 +7,8 @@ import java.time.ZoneOffset;
 
 /**
  * MicroRaft's clock. Its timeouts are whole seconds, so this clock runs fast. It stands still while
- * the loop is stalled, so that a voter does not blame the others for its own pause.
+ * the loop is stalled, so that a voter does not blame the others for its own pause, and it slows
+ * down by the {@link Backoff}, which lengthens the timeouts but not the heartbeats' period.
  */
 final class FastTime extends java.time.Clock {
   /** One of MicroRaft's seconds is 50 ms. */
@@ -16,20 +17,22 @@ final class FastTime extends java.time.Clock {
   private static final long MAX_STEP_NANOS = Duration.ofMillis(150).toNanos();
 
   private final io.tidemark.runtime.Clock clock;
+  private final Backoff backoff;
   private long lastNanos;
 
   /** MicroRaft starts as if it had last heard from a leader at time zero. */
   private Instant now = Instant.EPOCH.plus(Duration.ofDays(1));
 
-  FastTime(io.tidemark.runtime.Clock clock) {
+  FastTime(io.tidemark.runtime.Clock clock, Backoff backoff) {
     this.clock = clock;
+    this.backoff = backoff;
     lastNanos = clock.nanos();
   }
 
   @Override
   public Instant instant() {
     long nanos = clock.nanos();
-    now = now.plusNanos(Math.min(nanos - lastNanos, MAX_STEP_NANOS) * SPEED);
+    now = now.plusNanos(Math.min(nanos - lastNanos, MAX_STEP_NANOS) * SPEED / backoff.stretch());
     lastNanos = nanos;
     return now;
   }

@@ -27,13 +27,15 @@ final class Gate implements Transport {
   private final LogStore store;
   private final Translator translator;
   private final Clock clock;
+  private final Backoff backoff;
   private long graceEndNanos;
 
-  Gate(Voters voters, LogStore store, Translator translator, Clock clock) {
+  Gate(Voters voters, LogStore store, Translator translator, Clock clock, Backoff backoff) {
     this.voters = voters;
     this.store = store;
     this.translator = translator;
     this.clock = clock;
+    this.backoff = backoff;
     graceEndNanos = clock.nanos();
   }
 
@@ -56,7 +58,7 @@ final class Gate implements Transport {
       }
       case Message.Vote vote when vote.granted() ->
           afterSync(() -> {
-            graceEndNanos = clock.nanos() + GRACE_NANOS;
+            graceEndNanos = clock.nanos() + GRACE_NANOS * backoff.stretch();
             voters.send(to, vote);
           });
       case Message.Appended appended -> {

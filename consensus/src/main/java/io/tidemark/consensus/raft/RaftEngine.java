@@ -49,6 +49,7 @@ public final class RaftEngine {
   private final LogStore store;
   private final Listener listener;
   private final RandomGenerator random;
+  private final Backoff backoff;
   private final Gate gate;
   private final RaftNodeImpl node;
   private int lostElections;
@@ -68,7 +69,8 @@ public final class RaftEngine {
     this.listener = listener;
     random = platform.newRandom();
     var models = new Models(voters);
-    gate = new Gate(voters, store, new Translator(models, voters.run()), platform.clock());
+    backoff = new Backoff(platform.clock());
+    gate = new Gate(voters, store, new Translator(models, voters.run()), platform.clock(), backoff);
     node =
         (RaftNodeImpl)
             RaftNode.newBuilder()
@@ -76,7 +78,7 @@ public final class RaftEngine {
                 .setRestoredState(models.restoredState(store.term(), store.log().history()))
                 .setConfig(config(entriesPerSnapshot))
                 .setExecutor(new LoopExecutor(loop, random, this::limitCandidacy))
-                .setClock(new FastTime(platform.clock()))
+                .setClock(new FastTime(platform.clock(), backoff))
                 .setRandom(new Random(random.nextLong()))
                 .setTransport(gate)
                 .setStore(new StoreAdapter(store))
@@ -121,7 +123,7 @@ public final class RaftEngine {
 
   /**
    * In real time: a heartbeat every 50 ms, an election after 400 ms without one, a new try after
-   * 50.
+   * 50. {@link Backoff} stretches the 400 ms.
    */
   private static RaftConfig config(int entriesPerSnapshot) {
     return RaftConfig.newBuilder()
@@ -156,7 +158,7 @@ public final class RaftEngine {
    */
   private void limitCandidacy() {
     refusals = 0;
-    endCandidacyAfter(FIRST_CANDIDACY);
+    endCandidacyAfter(FIRST_CANDIDACY.multipliedBy(backoff.stretch()));
   }
 
   private void endCandidacyAfter(Duration firstLimit) {
@@ -180,7 +182,9 @@ public final class RaftEngine {
     if (report.getStatus() == RaftNodeStatus.TERMINATED) {
       platform.halt(new InvariantViolation("Raft has stopped: " + report));
     }
-    if (report.getTerm().getLeaderEndpoint() != null) {
+    boolean knowsLeader = report.getTerm().getLeaderEndpoint() != null;
+    backoff.observe(report.getTerm().getTerm(), knowsLeader);
+    if (knowsLeader) {
       lostElections = 0;
     }
     if (report.getRole() != RaftRole.LEADER) {

@@ -32,11 +32,23 @@ public final class Workers {
    */
   private static final long QUIET_NANOS = Duration.ofMillis(150).toNanos();
 
+  /** The limit for a node that was given up on lately, and turned out to be only late. */
+  private static final long LENIENT_SILENCE_NANOS = Duration.ofMillis(2500).toNanos();
+
+  private static final long LENIENT_FOR_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /** After a longer silence than this, giving up on the node was right. */
+  private static final long FALSE_ALARM_NANOS = Duration.ofSeconds(4).toNanos();
+
   private final Clock clock;
   private final Network network;
   private final SortedMap<NodeId, Heard> heard = new TreeMap<>();
 
-  private record Heard(WorkerStatus status, long atNanos) {}
+  private record Heard(WorkerStatus status, long atNanos, long lenientUntilNanos) {
+    long silenceLimitNanos() {
+      return atNanos - lenientUntilNanos < 0 ? LENIENT_SILENCE_NANOS : SILENCE.toNanos();
+    }
+  }
 
   public Workers(Clock clock, Network network) {
     this.clock = clock;
@@ -46,17 +58,23 @@ public final class Workers {
   /** Takes a status unless a later one overtook it. */
   public void accept(NodeId node, WorkerStatus status) {
     Heard last = heard.get(node);
-    if (last == null
-        || last.status.incarnation() != status.incarnation()
-        || last.status.sequence() < status.sequence()) {
-      heard.put(node, new Heard(status, clock.nanos()));
+    long now = clock.nanos();
+    if (last == null || last.status.incarnation() != status.incarnation()) {
+      heard.put(node, new Heard(status, now, now));
+    } else if (last.status.sequence() < status.sequence()) {
+      long silentNanos = now - last.atNanos;
+      boolean wasOnlyLate = silentNanos >= SILENCE.toNanos() && silentNanos < FALSE_ALARM_NANOS;
+      heard.put(
+          node,
+          new Heard(status, now, wasOnlyLate ? now + LENIENT_FOR_NANOS : last.lenientUntilNanos));
     }
   }
 
   /** Does not count a stretch in which this coordinator stood still against anyone. */
   public void excuse(long nanos) {
-    heard.replaceAll(
-        (_, last) -> new Heard(last.status, Math.min(clock.nanos(), last.atNanos + nanos)));
+    heard.replaceAll((_, last) ->
+        new Heard(
+            last.status, Math.min(clock.nanos(), last.atNanos + nanos), last.lenientUntilNanos));
   }
 
   public Set<NodeId> known() {
@@ -69,9 +87,12 @@ public final class Workers {
 
   public boolean isHeard(NodeId node) {
     Heard last = heard.get(node);
-    long silentNanos = last == null ? Long.MAX_VALUE : clock.nanos() - last.atNanos;
+    if (last == null) {
+      return false;
+    }
+    long silentNanos = clock.nanos() - last.atNanos;
     return silentNanos < QUIET_NANOS
-        || (silentNanos < SILENCE.toNanos() && !network.isUnreachable(node, Channel.WORKER));
+        || (silentNanos < last.silenceLimitNanos() && !network.isUnreachable(node, Channel.WORKER));
   }
 
   /** Returns the nodes whose heartbeat is late. A message to one shows whether it still listens. */
