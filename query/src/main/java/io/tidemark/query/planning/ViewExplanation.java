@@ -45,6 +45,7 @@ public final class ViewExplanation {
       case Edge.Events(RelationId source) -> "events of " + catalog.get(source).name();
       case Edge.Stored(RelationId relation) -> "changes of " + catalog.get(relation).name();
       case Edge.Once _ -> "constant rows";
+      case Edge.Failures _ -> "rows that fail";
       case Edge.Upstream(int node) -> nameOf(route.task().graph(), node);
     };
   }
