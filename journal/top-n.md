@@ -37,7 +37,7 @@ stored in the same shard or never retracts.
 - `CandidateMerge` appends the shards' candidates to a log, sums the log up when it has grown to
   four times its rows, and runs the same filter over it. Only about 120 rows are ever sorted.
 
-A, B and C are compositions of `TopNOperator`, which stays for partitions, ranks and large limits,
+A, B and C are compositions of `TopNOperator`, which stays for ranks and large limits,
 so no losing code had to be removed.
 
 ## Wrong guesses

@@ -2,7 +2,6 @@ package io.tidemark.sql.bind;
 
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
-import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Extension;
 import io.tidemark.sql.logical.Node;
 import io.tidemark.types.Column;
@@ -19,7 +18,7 @@ public record BoundQuery(Node node, List<Output> outputs) {
 
   /** Gives outputs of an open type the type text. */
   public BoundQuery settled(Typing typing) {
-    return new BoundQuery(node, Output.withValues(outputs, Exprs.map(values(), typing::settle)));
+    return new BoundQuery(node, Output.withValues(outputs, Expr.map(values(), typing::settle)));
   }
 
   /** Returns the same query with each output a column of its node. */

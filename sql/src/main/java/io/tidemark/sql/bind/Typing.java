@@ -61,7 +61,7 @@ public final class Typing {
   /** Converts the branches of a construct such as CASE or UNION to one type. */
   public List<Expr> unify(List<Expr> values, String construct) {
     SqlType common = Functions.commonType(construct, Exprs.types(values));
-    return Exprs.map(values, value -> implicit(value, common));
+    return Expr.map(values, value -> implicit(value, common));
   }
 
   public Expr cast(Expr value, SqlType type) {

@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -198,10 +197,6 @@ public final class Exprs {
 
   public static List<SqlType> types(List<? extends Expr> exprs) {
     return exprs.stream().map(Expr::type).toList();
-  }
-
-  public static List<Expr> map(List<Expr> exprs, UnaryOperator<Expr> change) {
-    return Expr.map(exprs, change);
   }
 
   public static <T extends Expr> List<T> concat(

@@ -132,15 +132,15 @@ public final class Nodes {
     return switch (node) {
       case Node.Scan scan -> scan;
       case Node.Values(var rows, var columns) ->
-          new Node.Values(rows.stream().map(row -> Exprs.map(row, expr)).toList(), columns);
+          new Node.Values(rows.stream().map(row -> Expr.map(row, expr)).toList(), columns);
       case Node.Filter(var from, var conditions) ->
-          new Node.Filter(input.apply(from), Exprs.map(conditions, expr));
+          new Node.Filter(input.apply(from), Expr.map(conditions, expr));
       case Node.Extend(var from, var definitions) ->
           new Node.Extend(
               input.apply(from),
               new LinkedHashMap<>(Maps.transformValues(definitions, expr::apply)));
       case Node.Join(var kind, var left, var right, var conditions) ->
-          new Node.Join(kind, input.apply(left), input.apply(right), Exprs.map(conditions, expr));
+          new Node.Join(kind, input.apply(left), input.apply(right), Expr.map(conditions, expr));
       case Node.Aggregate(var from, var keys, var calls) ->
           new Node.Aggregate(
               input.apply(from),
@@ -149,7 +149,7 @@ public final class Nodes {
       case Node.Union(var branches, var columns) ->
           new Node.Union(
               branches.stream()
-                  .map(b -> new Node.Branch(input.apply(b.input()), Exprs.map(b.values(), expr)))
+                  .map(b -> new Node.Branch(input.apply(b.input()), Expr.map(b.values(), expr)))
                   .toList(),
               columns);
       case Node.Rank rank -> rank.with(input.apply(rank.input()), rank.partition());

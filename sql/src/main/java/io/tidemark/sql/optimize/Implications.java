@@ -62,7 +62,7 @@ final class Implications {
         equal.putEdge(first, second);
       }
     }
-    Set<Expr> given = new LinkedHashSet<>(Exprs.map(conditions, Exprs::columnFirst));
+    Set<Expr> given = new LinkedHashSet<>(Expr.map(conditions, Exprs::columnFirst));
     Set<Expr> implied = new LinkedHashSet<>();
     for (Expr condition : given) {
       Optional<ColumnRef> column = restrictedColumn(condition).filter(equal.nodes()::contains);

@@ -33,7 +33,7 @@ record Layout(Rel rel, List<Expr> values) {
 
   /** Returns a layout with exactly these values, in as few projections as is worthwhile. */
   Layout project(List<Expr> wanted) {
-    return new Layout(project(rel, Exprs.map(wanted, this::resolve)), wanted);
+    return new Layout(project(rel, Expr.map(wanted, this::resolve)), wanted);
   }
 
   private static Rel project(Rel input, List<Expr> expressions) {
@@ -51,7 +51,7 @@ record Layout(Rel rel, List<Expr> values) {
       if (computesNothingTwice(expressions, definitions)
           && expressions.stream().allMatch(e -> Exprs.canInline(e, definitions))) {
         return project(
-            inner.input(), Exprs.map(expressions, e -> ConstantFolding.inline(e, definitions)));
+            inner.input(), Expr.map(expressions, e -> ConstantFolding.inline(e, definitions)));
       }
     }
     return new Rel.Project(input, expressions);

@@ -59,7 +59,7 @@ final class Lowering {
 
   private static Layout extend(Node.Extend extend, Set<ColumnRef> needed) {
     List<Expr> columns = List.copyOf(needed);
-    List<Expr> values = Exprs.map(columns, c -> Exprs.substitute(c, extend.definitions()));
+    List<Expr> values = Expr.map(columns, c -> Exprs.substitute(c, extend.definitions()));
     return new Layout(lower(extend.input(), values), columns);
   }
 
@@ -127,7 +127,7 @@ final class Lowering {
     List<Rel> inputs = new ArrayList<>();
     for (Node.Branch branch : union.branches()) {
       Map<ColumnRef, Expr> values = Exprs.zip(union.columns(), branch.values());
-      Rel input = lower(branch.input(), Exprs.map(columns, c -> Exprs.substitute(c, values)));
+      Rel input = lower(branch.input(), Expr.map(columns, c -> Exprs.substitute(c, values)));
       inputs.addAll(input instanceof Rel.Union nested ? nested.inputs() : List.of(input));
     }
     return new Layout(new Rel.Union(List.copyOf(inputs)), columns);

@@ -2,7 +2,6 @@ package io.tidemark.sql.optimize;
 
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
-import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Node;
 import io.tidemark.sql.logical.Nodes;
 import java.util.List;
@@ -15,6 +14,6 @@ public final class Optimizer {
   public static Rel optimize(Node node, List<Expr> outputs) {
     Node folded = Nodes.mapExpressions(node, ConstantFolding::fold);
     Node pushed = PredicatePushdown.push(folded, List.of());
-    return Lowering.lower(pushed, Exprs.map(outputs, ConstantFolding::fold));
+    return Lowering.lower(pushed, Expr.map(outputs, ConstantFolding::fold));
   }
 }

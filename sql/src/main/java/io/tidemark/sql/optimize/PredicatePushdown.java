@@ -80,7 +80,7 @@ final class PredicatePushdown {
     List<Expr> passing =
         Exprs.take(conditions, c -> definitions.stream().allMatch(d -> Exprs.canInline(c, d)));
     return definitions.stream()
-        .map(d -> Exprs.map(passing, c -> ConstantFolding.inline(c, d)))
+        .map(d -> Expr.map(passing, c -> ConstantFolding.inline(c, d)))
         .toList();
   }
 

@@ -56,7 +56,7 @@ final class Decorrelator {
         input = filter.input();
       } else if (input instanceof Node.Extend(var from, var definitions)
           && conditions.stream().allMatch(c -> Exprs.canInline(c, definitions))) {
-        conditions = Exprs.map(conditions, c -> Exprs.substitute(c, definitions));
+        conditions = Expr.map(conditions, c -> Exprs.substitute(c, definitions));
         input = from;
       } else {
         Keyed keyed = flatten(input);
@@ -202,7 +202,7 @@ final class Decorrelator {
     List<Node.Branch> branches = new ArrayList<>();
     for (Node.Branch branch : union.branches()) {
       Keyed input = flatten(branch.input());
-      List<Expr> values = Exprs.map(branch.values(), value -> rewire(value, input));
+      List<Expr> values = Expr.map(branch.values(), value -> rewire(value, input));
       branches.add(new Node.Branch(input.node(), Exprs.concat(input.keys(), values)));
     }
     List<ColumnRef> keys = ids.next(Exprs.types(correlated));

@@ -33,7 +33,7 @@ final class Grouping {
     this.input = from.names();
     List<Expr> values = Exprs.concat(groupBy, dependentColumns(groupBy, readers));
     SubqueryJoins joins = binding.subqueries().over(from.node());
-    List<Expr> resolved = Exprs.map(values, joins::resolve);
+    List<Expr> resolved = Expr.map(values, joins::resolve);
     Map<ColumnRef, Node.Aggregation> calls = new LinkedHashMap<>();
     aggregates.results().forEach((call, column) -> calls.put(column, call.map(joins::resolve)));
     Extension extension = new Extension(joins.node(), binding.ids());

@@ -157,7 +157,7 @@ public final class QueryBinder {
   private Node.Branch computedRow(List<Expr> row) {
     binding.countTable();
     SubqueryJoins joins = binding.subqueries().over(Nodes.ONE_ROW);
-    List<Expr> values = Exprs.map(row, joins::resolve);
+    List<Expr> values = Expr.map(row, joins::resolve);
     return new Node.Branch(joins.node(), values);
   }
 

@@ -104,7 +104,7 @@ final class SelectBinder {
     materialize(SortItem.values(order));
     return new BoundQuery(
         ordering.sort(node, SortItem.order(order, this::columnOf), outer, queries),
-        Output.withValues(outputs, Exprs.map(Output.values(outputs), this::valueOf)));
+        Output.withValues(outputs, Expr.map(Output.values(outputs), this::valueOf)));
   }
 
   private List<Output> targets(Scope scope, ExpressionBinder expressions) {
@@ -200,7 +200,7 @@ final class SelectBinder {
   }
 
   private void distinct(List<Expr> outputs, List<SortItem> order) {
-    List<Expr> settled = Exprs.map(outputs, binding.typing()::settle);
+    List<Expr> settled = Expr.map(outputs, binding.typing()::settle);
     if (!settled.containsAll(SortItem.values(order))) {
       throw Errors.of(
           SqlState.INVALID_COLUMN_REFERENCE,

@@ -212,7 +212,7 @@ final class CallBinder {
     Windows windows = clause.requireWindows();
     ExpressionBinder inner =
         expressions.in(new Clause("window definitions", clause.aggregates(), null));
-    List<Expr> partition = Exprs.map(inner.bind(call.window().expressions()), typing::settle);
+    List<Expr> partition = Expr.map(inner.bind(call.window().expressions()), typing::settle);
     List<SortItem> order =
         SortItem.of(call.window().orderBy(), key -> typing.settle(inner.bind(key)));
     return windows.add(new Windows.Window(ranking, partition, order));

@@ -212,7 +212,7 @@ public final class ExpressionBinder {
     SqlType type = TypeBinder.bind(typeName);
     SqlType element = type.element();
     if (element != null && Shapes.core(written) instanceof ArrayContext array) {
-      return Exprs.array(Exprs.map(bind(array.expressions()), e -> typing.cast(e, element)), type);
+      return Exprs.array(Expr.map(bind(array.expressions()), e -> typing.cast(e, element)), type);
     }
     return typing.cast(operand.get(), type);
   }
