@@ -61,14 +61,10 @@ variants, run at the same time for 30 epochs at load 41, so it compares only wit
 With files held to twice the live data, the log gets a little less room than the segments take, so each byte logged brings 1.4
 bytes of segment: 37 bytes a row were measured, 15 of them delta. At 3.6 million rows a second, three copies would write
 400 MB/s. By arithmetic, a limit of three times would bring that to about 270 MB/s and halve the CPU for compaction. The limit is
-one constant in `Compactor`.
+one constant in `LogAllowance`.
 
 The test of that limit first measured 2.7 times. Checkpoints of copies whose horizon had not moved used up their turns and freed
 nothing, and segments that were still empty made the log's allowance too large. Another test showed that a few surviving rows
 could hold a large slab, depending on what addresses `malloc` returned. The allocator now prefers the oldest slab.
 
-## Left for state larger than memory
-
-Segment blocks are sorted in scan order, checksummed one by one and readable alone, so a sparse index is the first key of each.
-Eviction still needs that index, filters, segments that hold only changed rows, and a way for a replica to get the old value that
-a patch applies to.
+State larger than memory is in [eviction.md](eviction.md).

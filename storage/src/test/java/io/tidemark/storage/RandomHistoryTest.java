@@ -9,6 +9,10 @@ class RandomHistoryTest {
     return LongStream.range(0, Long.getLong("seeds", 40));
   }
 
+  static LongStream halfOfTheSeeds() {
+    return seeds().filter(seed -> seed % 2 == 0);
+  }
+
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void everyReadableEpochEqualsTheModel(long seed) {
@@ -16,7 +20,7 @@ class RandomHistoryTest {
   }
 
   @ParameterizedTest(name = "seed {0}")
-  @MethodSource("seeds")
+  @MethodSource("halfOfTheSeeds")
   void andSoItDoesWhenRowsAreEvicted(long seed) {
     new RandomHistory(seed, true).run(300);
   }

@@ -11,6 +11,7 @@ import java.util.Arrays;
 /** A growable buffer to encode into. {@link Input} reads it back. */
 public final class Output {
   private static final int INITIAL_BYTES = 64;
+  private static final int KEPT_BYTES = 16 << 10;
   private static final int MAX_IDLE_BYTES = 4 << 20;
 
   byte[] data = new byte[INITIAL_BYTES];
@@ -83,9 +84,12 @@ public final class Output {
     return new Input(data, 0, size);
   }
 
-  /** Returns the contents, and clears the buffer. */
+  /** Returns the contents, and clears the buffer. One that was mostly unused shrinks. */
   public byte[] take() {
     byte[] contents = Arrays.copyOf(data, size);
+    if (data.length > KEPT_BYTES && size < data.length / 8) {
+      data = new byte[data.length / 4];
+    }
     clear();
     return contents;
   }

@@ -90,7 +90,8 @@ final class Evictor {
     }
     victim.ifUnclaimed(() -> {
       checkpointer.write(victim, Checkpoint.Reason.SPILL, () -> {});
-      if (!pinsFirst) {
+      // New pins could otherwise keep eviction from ever getting to the rows.
+      if (!pinsFirst || budget.pressure(0) >= 1) {
         evictRows(victim, (long) (KEPT_SHARE * rowMemory / all.size()));
       }
     });

@@ -23,7 +23,8 @@ import java.util.stream.IntStream;
 
 /**
  * Measures a leader and a replica on real files, with 42 million rows and 625,000 events an epoch.
- * Arguments: an empty folder, the number of epochs, and {@code pin} to hold the first of them.
+ * Arguments: an empty folder, the number of epochs, and {@code pin} to hold the first of them. The
+ * property {@code shrink} divides the rows.
  */
 public final class StoreBenchmark {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -32,7 +33,7 @@ public final class StoreBenchmark {
   private static final int EVENTS = 625_000;
   private static final int FLOOR_LAG = 4;
 
-  private final List<Traffic> traffic = Traffic.marketplace(1);
+  private final List<Traffic> traffic = Traffic.marketplace(Integer.getInteger("shrink", 1));
 
   private final Map<String, Long> nanos = new TreeMap<>();
   private final BytesVector old = new BytesVector();
