@@ -9,7 +9,11 @@ import picocli.CommandLine.ScopeType;
     name = "tidemark",
     description = "A distributed streaming SQL engine, served over the PostgreSQL protocol.",
     subcommands = {DemoCommand.class, ClusterCommand.class, NodeCommand.class},
-    footer = {"  bench    Runs a benchmark that checks its answers.", "  test     Runs all tests."})
+    footer = {
+      "  bench    Runs a benchmark that checks its answers.",
+      "  check    Checks the guarantees while nodes fail under load.",
+      "  test     Runs all tests."
+    })
 public final class TidemarkCommand {
   @Option(
       names = {"-h", "--help"},
