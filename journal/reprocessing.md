@@ -11,10 +11,10 @@ switch with its dependents in one commit.
 | Epochs of its own (not built) | Live epochs stay small. History could use long epochs, which combine better. | A second barrier, commit record and rollback for each shard, and a join of the two lines of epochs at the switch. It would still share the cores. |
 
 I did not build the second, so I have no figures for it. The nearest thing that I could measure is
-the first view on a source, which has every epoch to itself: 200 million events took 17.7 s and
-23.8 s in two runs. The replacement did 232 million in 27.9 s beside live traffic, about as fast as
-the slower of them. So separate epochs could have bought freshness but little time, and freshness
-stayed within its 2 s.
+the first view on a source, which has every epoch to itself: 200 million events took 17.7, 23.3 and
+23.8 s in three runs. The replacement did 232 million in 27.9 s beside live traffic, about as fast as
+the slower two. So separate epochs could have bought freshness but little time, and freshness
+stayed within its 2 s while no node failed.
 
 ## Measurements
 
@@ -31,9 +31,11 @@ Each row is one run, at d65d60a.
 | replacing, 232 million events | 27.9 s | 618 / 1,077 / 1,249 | 40 | 0 |
 | after | | 171 / 306 / 367 | 9 | 0 |
 | replacing, with the leading coordinator's node killed at 8 s and left down; 248 million | 78.7 s | 844 / 2,469 / 2,846 | 55 | 0 |
+| the same on a fresh cluster, at a load average of about 150; 232 million | 28.9 s | 696 / 1,689 / 2,055 | 44 | 0 |
 
-The last row passes 2 s. I did not record when, so I cannot say how much of it is the failover and
-how much the build on two nodes. A pin from before that build gave the same `top_sellers` afterwards.
+Both runs with a kill pass 2 s. In the first I did not record when. I made the second to find out, and
+there it was only from 1.2 to 1.3 s after the kill, which is the failover and not the build. A pin from
+before the build gave the same `top_sellers` afterwards both times.
 
 `time_left` extrapolates the last 10 s. At 5, 10, 15 and 20 s into the undisturbed build it said
 135, 47, 15 and 4.5 s, when 23, 18, 13 and 8 s were left: the build was slow at first and then sped up.
