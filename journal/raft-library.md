@@ -66,3 +66,33 @@ Simulated time from the leader's crash to the next commit, over 5,000 seeds each
 | 3 | up to 20 ms | 476 ms | 539 ms | 647 ms |
 | 5 | up to 0.1 ms | 430 ms | 475 ms | 534 ms |
 | 5 | up to 20 ms | 467 ms | 519 ms | 581 ms |
+
+## Timeouts that adapt
+
+A fixed 400 ms was wrong for starved processors. With three clusters on ten shared cores (load
+average 100), the fault checker restarted all nodes, and each new leader was deposed within about
+1 s while it started its generation: terms 18 to 26 in 12 s, and no commit for 30 s with three nodes
+and 66 s with five. In another run a restarted worker missed its first epoch by 2 s and was left
+out, twice in a row.
+
+A longer fixed timeout would cost every real failover that time, so three limits now adapt. The
+factors are judgement; we compared no others.
+
+| Limit | Normal | Longer when | Normal again |
+| --- | --- | --- | --- |
+| Leader's silence (`Backoff`) | 0.4 s | doubles for each leader lost within 10 s, up to 4.8 s | halves with each 5 s of one leader |
+| Overdue epoch (`Patience`) | 2 s | 6 s in a generation's first five epochs, if a node is still at work; four times the usual epoch, up to 8 s | after a few quick epochs |
+| Worker's silence (`Workers`) | 1 s | 2.5 s for a node that was heard again after 1 to 4 s | after 20 s |
+
+MicroRaft's timeout is fixed at its start, so `Backoff` slows its clock. Heartbeats keep their
+period. In `ElectionTest`, 30 stalls of the leader of 1 s each cause under 15 elections, and 15 s
+later a crash is again made good within 700 ms.
+
+We ran the fault test's workload twice afterwards, on a machine whose 32 cores were far overloaded.
+Neither run gave a wrong answer. **Both broke the promises about time, already before the first
+fault**, so they do not show that the test passes on two free cores.
+
+| Run | Load average | What we saw |
+| --- | --- | --- |
+| not pinned, 5 faults | 145 to 170 | After all nodes restarted, two leaders in 2 s, and the second stayed until the next fault. No node was left out in a generation's first epochs. Health still took 39 s, and 50 s after the leader's kill, where the restarted coordinator was admitted 25 s after its start. That kill came after false alarms, and the next generation 1.6 s after it. |
+| pinned to two cores that others also used | 170 to 195 | Not healthy 60 s after the first fault. Two nodes missed even the 6 s limit. |
