@@ -31,8 +31,7 @@ class DefinitionsTest {
 
   private final Simulation simulation = new Simulation(1);
   private final Bank bank = new Bank();
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(simulation, 5, bank.logs);
+  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 5, bank.logs);
   private final CompletableFuture<Boolean> cancel = new CompletableFuture<>();
 
   @BeforeEach
