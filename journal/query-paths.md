@@ -41,7 +41,7 @@ on 32 cores). These are the last of three rounds.
 
 At Marrowgate's mix, in place, that is 2.6 µs a query, or 0.13 cores, and 0.4 cores for the audit.
 
-`design.md` suggests that point reads go around the planner. No such path was built, because a
+The starting design suggests that point reads go around the planner. No such path was built, because a
 profile shows how little it could save: of the time of all look-ups in place, 41% is decoding a
 view's stored aggregates and 20% the store's get, and it would need both.
 

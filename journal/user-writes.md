@@ -1,7 +1,7 @@
 # How users' writes run
 
 ## The problem
-`interface.md` asks for three things that pull apart. Concurrent `SET n = n + 1` must all count. A
+The interface asks for three things that pull apart. Concurrent `SET n = n + 1` must all count. A
 statement inside a transaction must report its row count at once. And a transaction commits whole in
 one epoch, although its client may think for minutes while epochs go on.
 
