@@ -30,7 +30,7 @@ time for each query.
 - I expected plain text to cost clearly more than prepared statements. With constants lifted, the difference is lost in the noise.
 - The paced latencies include pgbench's own lag behind its schedule. I have not separated that from the server's share.
 - The design budgets 10 µs for a query's round trip. The loops alone take two to three times that, and a short flight
-  recording showed no Java method that stands out. A profile that includes the kernel is the next step.
+  recording showed no Java method that stands out. [A later profile](admission.md) includes the kernel.
 
 ## DDL in transactions
 

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryLoad implements AutoCloseable {
   private static final int QUERIES_PER_THREAD_SECOND = 15_000;
   private static final int SAMPLES_PER_SECOND = 100;
+  private static final int OPENED_AT_ONCE = 16;
   private static final long GRACE_SECONDS = 10;
   private static final String UNANSWERED = "57014 no answer " + GRACE_SECONDS + " s after the end";
 
@@ -57,10 +58,13 @@ public final class QueryLoad implements AutoCloseable {
     for (int i = 0; i < threads; i++) {
       Sender sender = new Sender(loops.next(), gateways, random.split(), i);
       int share = (connections + i) / threads;
-      CompletableFuture<Void> filled = new CompletableFuture<>();
-      sender.loop.execute(() -> sender.pool.fill(share, filled));
+      for (int chain = 0; chain < OPENED_AT_ONCE; chain++) {
+        int count = (share + chain) / OPENED_AT_ONCE;
+        CompletableFuture<Void> filled = new CompletableFuture<>();
+        sender.loop.execute(() -> sender.pool.fill(count, filled));
+        opening.add(filled);
+      }
       senders.add(sender);
-      opening.add(filled);
     }
     try {
       opening.forEach(filled -> filled.orTimeout(2, TimeUnit.MINUTES).join());

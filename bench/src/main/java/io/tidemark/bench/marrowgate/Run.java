@@ -79,7 +79,10 @@ final class Run {
       return EventLoad.start(marketplace, testbed.brokers());
     }
     execute(Scripts.generatedSources(options.seed, marketplace));
+    // Otherwise each view would first have to catch up, which at some rates it never does.
+    Scripts.alterSources(gateways.getFirst(), "PAUSE");
     execute(Scripts.views());
+    Scripts.alterSources(gateways.getFirst(), "RESUME");
     return new GeneratedEvents(gateways.getFirst(), marketplace.schedule());
   }
 

@@ -112,6 +112,11 @@ final class Monitor implements Scenario {
     Stage stage = new Stage(job, cluster, this::queryEnded, this::timeline);
     for (Trouble trouble : troubles) {
       trouble.prepare(stage);
+    }
+    if (System.currentTimeMillis() > troubleMillis) {
+      throw new IllegalStateException("getting ready took too long; give a longer --warmup");
+    }
+    for (Trouble trouble : troubles) {
       threads.add(Thread.ofPlatform().daemon().start(() -> inflict(trouble, stage)));
     }
   }

@@ -60,7 +60,7 @@ public final class Admission {
     tickedCpuNanos = cpuNanos;
     // Input waits in the sockets meanwhile, at no cost.
     LockSupport.parkNanos(restNanos);
-    watching = asked || throttle.isRefusing();
+    watching = asked || !throttle.isCalm();
     asked = false;
     if (watching) {
       scheduleTick();

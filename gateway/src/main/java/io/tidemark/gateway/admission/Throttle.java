@@ -17,7 +17,9 @@ final class Throttle {
   private static final long LONG_ROUND_NANOS = Duration.ofMillis(10).toNanos();
 
   private static final long PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
-  private static final int PATIENCE_TICKS = 8;
+
+  /** One long step, such as loading classes, must not use up the patience alone. */
+  private static final long MOST_TROUBLE_PER_TICK_NANOS = PATIENCE_NANOS / 8;
 
   /** How much CPU time the loop may save up, or owe. */
   private static final long MAX_CREDIT_NANOS = Duration.ofMillis(100).toNanos();
@@ -37,7 +39,7 @@ final class Throttle {
   private double share = 1;
   private double tickets;
   private long troubledNanos;
-  private int troubledTicks;
+
   private long creditNanos = MAX_CREDIT_NANOS;
 
   /** Makes a throttle for a loop that may use this much of a CPU while ingest is behind. */
@@ -52,6 +54,10 @@ final class Throttle {
     }
     tickets--;
     return true;
+  }
+
+  boolean isCalm() {
+    return troubledNanos == 0 && !isRefusing();
   }
 
   boolean isRefusing() {
@@ -73,17 +79,17 @@ final class Throttle {
     } else if (cpuNanos > LONG_ROUND_NANOS || creditNanos < 0) {
       cutBack(elapsedNanos, LEAST_SHARE);
     } else {
-      troubledNanos = 0;
-      troubledTicks = 0;
+      // Not back to zero: even a swamped loop is idle while it waits for a confirmation.
+      troubledNanos = Math.max(0, troubledNanos - elapsedNanos);
       share = Math.min(1, share + INCREASE);
     }
     return (long) (Math.max(0, -creditNanos - MAX_DEBT_NANOS) / cpuBudget);
   }
 
   private void cutBack(long elapsedNanos, double least) {
-    troubledNanos += elapsedNanos;
-    troubledTicks++;
-    if (isRefusing() || (troubledNanos > PATIENCE_NANOS && troubledTicks > PATIENCE_TICKS)) {
+    long moreNanos = Math.min(elapsedNanos, MOST_TROUBLE_PER_TICK_NANOS);
+    troubledNanos = Math.min(PATIENCE_NANOS, troubledNanos + moreNanos);
+    if (isRefusing() || troubledNanos == PATIENCE_NANOS) {
       share = Math.max(Math.min(least, share + INCREASE), share * DECREASE);
     }
   }

@@ -26,6 +26,15 @@ class ThrottleTest {
   }
 
   @Test
+  void waitsForConfirmationsDoNotHideAQueue() {
+    for (int round = 0; round < 40; round++) {
+      ticks(1, 40, 40, Pressure.NONE);
+      ticks(1, 4, 0, Pressure.NONE);
+    }
+    assertThat(admittedOfThousand()).isLessThan(500);
+  }
+
+  @Test
   void aStandingQueueIsShedUntilItIsGone() {
     ticks(100, 20, 20, Pressure.NONE);
     assertThat(admittedOfThousand()).isEqualTo(250);

@@ -1,0 +1,54 @@
+# Refusing queries, and what a query costs
+
+All runs here shared a 32-core machine whose load was 120 to 200. CPU times are inflated by that, and latencies say little.
+Each figure is one run.
+
+## When to refuse
+
+**Problem.** A gateway's queue is in its sockets, where it cannot be counted. A refusal at normal load counts as a miss, so
+a pause, a burst or a failover must refuse nothing. And gateway threads run above the lanes' priority.
+
+**Not built.** A limit on queries in flight cannot tell overload from a second's wait for a confirmation. A fixed rate needs
+a number from the operator, and refuses while CPUs are idle.
+
+**First form (a0f7707).** A 4 ms timer that came 8 ms apart for 250 ms meant a standing queue. I had assumed that a late
+timer means a busy loop. It also means a loop that waits for the CPU, and refusals do not shorten that wait: at 24,000
+queries a second, on loops that were busy about 30% of the time, it refused 24%.
+
+**Second form (8c30f6d).** Only the loop's own CPU time between ticks counts, for 500 ms in a row. Beside that run, on other
+CPUs, it refused none. But a swamped loop is idle while it waits for a confirmation, and by my reading one such tick
+started the count again. So trouble now leaks away instead of being reset.
+
+**CPU budgets** hold only while a source that is being read trails by over 1 s. Otherwise they would refuse queries on an
+idle cluster. Workers do not refuse point reads, since the message has cost most of the work by then. They mark their
+answers, and the gateway refuses before it sends. The thirds, fifths and sixths are guesses from profiles, not tuned.
+
+**A refusal is not far cheaper than an answer.** It skips parameters, the epoch, the plan and all exceptions. But in a profile
+of the main job the send alone was 35% of the gateway's time, and the receive comes on top. So refusing at best about
+doubles what a gateway can take, and the admitted share stops at a quarter: below that it would mostly refuse.
+
+## The hot path
+
+With 15 loops and 15,000 queries a second, the gateway took 74 µs for each. Of that, 21% was switching threads and waking
+them, and no Java method had more than 3%. Confirmation rounds took half as much again on other threads.
+
+| change | why |
+| --- | --- |
+| Netty's leak detector is off on nodes. | It was what filled in stack traces: about 1% of the gateway. |
+| One confirmation request for all that a loop reads in a round. | Each query took a lock that all loops share. |
+| A busy loop sleeps out the millisecond after answering. | Fewer wake-ups, and a batch runs with warm caches. |
+| A one-shard table's first page is a point read, shared within an epoch. | The leaderboard queued behind full scans, and reading it was 5% of the gateway. |
+
+| µs of CPU for each offered query | gateway loops | confirmations' threads | refused |
+| --- | --- | --- | --- |
+| 24,000 a second on 3 loops, before | 37.5 | 14.0 | 24% |
+| the same at the same time, with all four changes | 35.1 | 13.0 | 0 |
+| 45,000 a second on 3 loops, no sleep | 27.7 | 6.9 | 4% |
+| the same at the same time, a period of 2 ms | 25.7 | 6.1 | 3% |
+
+The gain is 6 to 7%, and more for each answered query. That is within this machine's noise, and far from the 10 µs that the
+design budgets. I took 1 ms rather than 2, since a query's p99 is to be 10 ms.
+
+**Not tried.** io_uring would save entries into the kernel, but the profile has the send's time in TCP and in waking the
+reader, which stay. Looking up a batch's keys together could touch at most the 15 to 19% that look-ups take. Sending a
+batch's remote reads as one message per worker should help a gateway without copies during a spike.
