@@ -55,3 +55,8 @@ so no losing code had to be removed.
 
 A threshold shared by all shards would cut the 36,000 rows to a few hundred. When it proves too
 tight, though, the shards must be asked again within the epoch, and that adds stages to every epoch.
+
+## Input that never retracts
+
+A partitioned top-N over a stream needs only its leaders, since a row that has lost its place cannot
+win it back. `AppendedTopN` stores just those. [flink-peer.md](flink-peer.md) has the figures.

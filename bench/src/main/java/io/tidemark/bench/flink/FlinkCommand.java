@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
     sortOptions = false)
 public final class FlinkCommand implements Callable<Integer> {
   private static final Tuning BEST =
-      Tuning.parse("sql=rewritten,state=changelog,phases=1,batch=4000,collector=Parallel");
+      Tuning.parse("sql=rewritten,state=changelog,phases=1,batch=0,collector=Parallel");
 
   @Option(names = "--events", converter = Positive.class, description = "Default: 60000000.")
   private long events = 60_000_000;

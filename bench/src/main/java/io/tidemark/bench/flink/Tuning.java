@@ -29,7 +29,7 @@ public record Tuning(Map<String, String> choices) {
         description =
             "How to run Flink; repeat it for several runs. 'best' (the default), or departures from"
                 + " that with commas between them: state=heap|changelog|rocksdb, phases=1|2,"
-                + " batch=ROWS (0 for none), collector=Parallel|G1|Z|Shenandoah,"
+                + " batch=ROWS (0 for none, which means one phase), collector=Parallel|G1|Z|Shenandoah,"
                 + " sql=written|rewritten, or any.flink.setting=value.")
     private List<Tuning> tunings = new ArrayList<>();
 
