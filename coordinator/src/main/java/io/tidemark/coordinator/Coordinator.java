@@ -142,7 +142,10 @@ public final class Coordinator {
     switch (message) {
       case WorkerStatus status -> {
         workers.accept(from, status);
-        if (leader != null && status.placementVersion() < state.placement().version()) {
+        // While commits wait, no further notice would tell a copy that it is behind.
+        if (leader != null
+            && (status.placementVersion() < state.placement().version()
+                || leader.obstacle() != null)) {
           inform(from);
         }
         step();
