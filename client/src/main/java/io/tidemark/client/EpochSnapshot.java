@@ -76,7 +76,7 @@ final class EpochSnapshot implements Snapshot {
         long nowMillis =
             Math.max(
                 client.clock().wallMillis(),
-                timeMicros() / 1000 + (client.clock().nanos() - heardNanos) / 1_000_000);
+                heard.epoch().wallMillis() + (client.clock().nanos() - heardNanos) / 1_000_000);
         yield Duration.ofMillis(
             nowMillis - (progress == null ? 0 : Math.max(0, progress.completeMillis())));
       }

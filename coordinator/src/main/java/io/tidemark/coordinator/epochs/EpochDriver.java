@@ -237,7 +237,7 @@ public final class EpochDriver {
       return false;
     }
     EpochSummary summary = new EpochSummary(epoch.planned, epoch.timeMicros, results, proposed);
-    CommittedEpoch next = summary.toCommit(watch);
+    CommittedEpoch next = summary.toCommit(watch, clock.wallMillis());
     commits.commit(proposed.stamp(), next);
     proposed = next;
     proposedNanos = clock.nanos();

@@ -39,7 +39,7 @@ final class EpochSummary {
     this.previous = previous;
   }
 
-  CommittedEpoch toCommit(SourceWatch watch) {
+  CommittedEpoch toCommit(SourceWatch watch, long wallMillis) {
     SortedMap<RelationId, SourceProgress> sources = new TreeMap<>();
     SortedMap<RelationId, BuildProgress> builds = new TreeMap<>();
     planned
@@ -64,7 +64,13 @@ final class EpochSummary {
       }
     }
     return new CommittedEpoch(
-        planned.plan().stamp(), timeMicros, planned.catalog().version(), sources, builds, errors());
+        planned.plan().stamp(),
+        timeMicros,
+        wallMillis,
+        planned.catalog().version(),
+        sources,
+        builds,
+        errors());
   }
 
   Stream<Reading> readings() {
