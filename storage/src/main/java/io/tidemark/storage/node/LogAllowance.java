@@ -18,6 +18,7 @@ final class LogAllowance {
   /** While the disk has room, a copy is written no more often than this, however small it is. */
   private static final long BURST_NANOS = Duration.ofSeconds(15).toNanos();
 
+  private static final int LAGS_PER_BURST = 5;
   private static final int FREE_BYTES_PER_BURST_BYTE = 8;
 
   private record Sample(long nanos, long loggedBytes) {}
@@ -36,15 +37,18 @@ final class LogAllowance {
   }
 
   long bytes(List<Copy> copies, long loggedBytes, long freeDiskBytes) {
+    long recent = recentBytes(loggedBytes);
+    // The log outlasts its allowance by the seconds that the horizon and the compactor trail.
+    long lag = 2 * least() + recent / LAGS_PER_BURST;
     long burst =
         Math.min(
-            recentBytes(loggedBytes),
-            Math.min(limits.burstLogBytes(), freeDiskBytes / FREE_BYTES_PER_BURST_BYTE));
+            recent, Math.min(limits.burstLogBytes(), freeDiskBytes / FREE_BYTES_PER_BURST_BYTE));
     // A restart replays the log, and with more of it than memory would spill all over again.
-    return Math.max(Math.max(least(), burst), Math.min(roomBeside(copies), limits.memoryBytes()));
+    return Math.max(
+        Math.max(least(), burst), Math.min(roomBeside(copies, lag), limits.memoryBytes()));
   }
 
-  private static long roomBeside(List<Copy> copies) {
+  private static long roomBeside(List<Copy> copies, long lag) {
     long live = 0;
     long room = 0;
     for (Copy copy : copies) {
@@ -57,7 +61,7 @@ final class LogAllowance {
       }
     }
     // An eighth is left for the files that are waiting to be deleted.
-    return Math.max((long) (LEAST_SHARE_OF_LIVE * live), room - room / 8);
+    return Math.max((long) (LEAST_SHARE_OF_LIVE * live), room - room / 8 - Math.min(lag, room / 3));
   }
 
   private long recentBytes(long loggedBytes) {
