@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class RandomViewsTest {
   private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
-  private static final int SEEDS = Integer.getInteger("seeds", 2);
+  private static final int SEEDS = Integer.getInteger("seeds", 1);
 
   @Test
   void viewsEqualPostgresAfterEveryStep(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)

@@ -1,0 +1,56 @@
+# SQL oracles
+
+## The problem
+
+The planner's tests compare plans with PostgreSQL through an interpreter. They never reach the
+operators, the store, backfills or recovery. These tests do: three real nodes with 16 shards, over the
+wire, beside PostgreSQL 15. They are in `system-tests`, package `sql`.
+
+## Random views
+
+Each seed makes 25 views in 16 steps of random writes, and compares every view after every step. One
+node is killed among the statements, and it or all nodes restart later. The queries come from the
+planner's generator, with more aggregates, rankings and join conditions. PostgreSQL holds them as
+materialized views, refreshed in order, so that a view on a view costs it one level only.
+
+| Run | Views | On views | Comparisons (with rows) | Kills of one / all nodes | Refused | Different |
+| --- | --- | --- | --- | --- | --- | --- |
+| Tables only, seeds 2 to 401 (the test as in `e00de4a`) | 9,997 | 5,389 | 147,952 (69,401) | 400 / 140 | 3, too complex | 0 |
+| With a Kafka source, 90 seeds (`143e5ce`) | 2,250 | 798 | 33,300 (17,829) | 90 / 35 | 0 | 0 |
+
+The first version had no source, and so never ran the operators for input that does not retract.
+A planted bug, a join that counts two equal new rows as one match, fails the first seed.
+
+The first run of all ran three 1 GB nodes out of heap with ten views, until operators were made only
+when rows reach them. A seed took 20 to 45 s on a machine with a load of 80 to 250 on 32 cores. The
+build runs one, which took 69 s with its start on two cores of that machine, at a load of 50 to 85.
+
+## sqllogictest
+
+The files hold SQLite's answers, and round or hash them. So each case also runs on PostgreSQL, and
+types and text must match that too. Cases marked as not for PostgreSQL are left out.
+
+| Suite | Cases | Pass | Differ from the file as PostgreSQL does | Refused | Wrong |
+| --- | --- | --- | --- | --- | --- |
+| `select1` to `select3` | 5,413 | 5,413 | 0 | 0 | 0 |
+| `random/aggregates`, 12 of 130 files | 109,249 | 109,249 | 0 | 0 | 0 |
+| `random/expr`, 12 of 120 | 120,144 | 120,122 | 22 | 0 | 0 |
+| `random/groupby`, 12 of 14 | 107,051 | 107,051 | 0 | 0 | 0 |
+| `random/select`, 12 of 127 | 109,148 | 109,148 | 0 | 0 | 0 |
+
+That is `-DrandomFiles=12`. The build runs the first 1,000 cases of one file of each suite.
+
+## What was found
+
+| Defect | Found by | Now |
+| --- | --- | --- |
+| `a / 0 = NULL` failed, in 5 of 228,000 cases. PostgreSQL never computes it | sqllogictest | A strict call with a NULL literal folds to NULL, and a false condition replaces the others |
+| A correlated subquery gave `1 mon` the answer of `30 days`, and `1.00` that of `1.0` | Known | It gets such values as text, unless it only compares them, which keeps the usual joins as they were |
+| A correlated subquery divided by zero for keys that no outer row has | Known | One that divides by a column joins the outer keys first |
+| `round` and `trunc` stopped at 2,000 digits | 158,000 random calls on boundary values | PostgreSQL's limits |
+
+Other errors for rows that nobody asks for remain, and [docs/sql.md](../docs/sql.md) lists them. Joining the
+outer keys first for every subquery would compute the outer query twice, and any `+` can overflow.
+
+We expected views to show a deleted row's form of a key, such as `1.0` when only `1.000` is left. They
+do not. The random views ignore trailing zeros, so `TypedViewsTest` checks exact text for 13 types.
