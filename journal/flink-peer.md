@@ -87,3 +87,9 @@ busy machine and with a longer warm-up afterwards. Joins still store every bid, 
 - We took mini-batches for a certain gain. With heap state and keys that seldom repeat they are none.
 - The changelog gives up on an upload after one second, which a busy disk exceeds. That failed a run,
   so the limit is now a minute.
+
+## The back office
+
+It has no script for Flink. Tidemark alone, at 4517b0c on 12 cores of the busy machine with 10 GiB a
+node, took in 100 million events of the main job, 22.1 million of the catalog and 19.8 million
+payments in 203 seconds. That is 105,700 events per CPU second, and all nine tables were right.
