@@ -1,6 +1,6 @@
 # Refusing queries, and what a query costs
 
-All runs here shared a 32-core machine whose load was 120 to 200. CPU times are inflated by that, and latencies say little.
+All runs here shared a 32-core machine whose load was 100 to 200. CPU times are inflated by that, and latencies say little.
 Each figure is one run.
 
 ## When to refuse
@@ -17,7 +17,8 @@ queries a second, on loops that were busy about 30% of the time, it refused 24%.
 
 **Second form (8c30f6d).** Only the loop's own CPU time between ticks counts, for 500 ms in a row. Beside that run, on other
 CPUs, it refused none. But a swamped loop is idle while it waits for a confirmation, and by my reading one such tick
-started the count again. So trouble now leaks away instead of being reset.
+started the count again. So trouble now leaks away instead of being reset. In a spike to 60,000 queries a second, the
+second form refused almost nothing and its answers had a p99 of 7.9 s. This one had 113 ms, on a somewhat quieter machine.
 
 **CPU budgets** hold only while a source that is being read trails by over 1 s. Otherwise they would refuse queries on an
 idle cluster. Workers do not refuse point reads, since the message has cost most of the work by then. They mark their
