@@ -25,3 +25,18 @@ on 32 cores:
 
 G1's pauses are too rare here to reach the 99th percentile, and CPU is the scarcer thing. The gap in CPU is within this
 machine's noise, so the choice should be measured again under ingest: `TIDEMARK_JAVA_OPTS='-XX:-UseG1GC -XX:+UseZGC'`.
+
+## Tiny nodes and the optimising compiler
+
+With three nodes, a broker and the fault checker on two processors, the cluster often missed its
+limits on freshness and recovery after a restart, though never an answer. Seven runs of each option:
+
+| Nodes' option | Runs that kept every limit | Longest until healthy |
+| --- | --- | --- |
+| none | 4 | 36 s |
+| **only the quick compiler** | 7 | 19 s |
+| compiler threads at nice 10 | 0 | |
+| the optimising compiler's thresholds times 20 | 4 | |
+
+So nodes with at most 1 GiB on at most two processors use only the quick compiler. What that costs
+their peak rate is not measured.
