@@ -1,0 +1,68 @@
+# The baseline, and progress against it
+
+The tag `baseline` is commit 10dff1a. It is the first on which the benchmark ran the main job from Kafka, on three
+processes, with every answer right. The goal is 2.5M events and 50,000 queries a second on 8 cores. It is not met.
+
+Every run here is `bin/tidemark bench marrowgate`, and lasts well under the 15 minutes that a headline figure needs.
+[Performance](../docs/performance.md) gives the method.
+
+## The first run
+
+32 cores shared with other heavy work, the engine not confined, 512 connections, 30 s after 15 s of warm-up.
+
+| events/s | queries/s | freshness p99 | latency p99 | CPU s per million events | rows right |
+| --- | --- | --- | --- | --- | --- |
+| 999,959 | 20,000 | 966 ms | 58 ms, a miss: the target is 10 | 7.38 | 31.9M |
+
+## The full load on 8 cores
+
+An idle 32-core AMD EPYC machine, the two commits in turn. Offered: 2.5M events and 50,000 queries a second, on 8 engine
+cores with 8,000 connections, for 20 s after 30 s of warm-up. Neither commit kept up, so all six runs are misses.
+
+| commit | run | events/s | CPU s per million | queries |
+| --- | --- | --- | --- | --- |
+| baseline | 1 | 1.58M | 5.02 | some missed |
+| baseline | 2 | 1.20M | 6.63 | some missed |
+| baseline | 3 | 1.32M | 6.02 | some missed |
+| 14350ff | 1 | 1.43M | 5.53 | not all answered |
+| 14350ff | 2 | 1.92M | 4.14 | all answered, p99 295 ms |
+| 14350ff | 3 | 1.99M | 3.99 | all answered, p99 391 ms |
+
+The medians are 1.32M and 1.92M events a second, but the ranges overlap. The goal allows 3.2 CPU seconds per million.
+
+## The full load on 16 cores
+
+The same kind of machine, the two commits in turn.
+
+```sh
+bin/tidemark bench marrowgate --rate 2500000 --engine-cores 16 --connections 8000 \
+  --warmup 30 --seconds 25 --samples 0 --kafka-dir /dev/shm
+```
+
+All six runs kept up, answered 50,000 queries a second and had every checked answer right. All six missed the latency
+target, a p99 within 10 ms.
+
+| commit | run | events/s | CPU s per million | freshness p99, ms | latency p50 / p99, ms | written, MB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| baseline | 1 | 2,489,255 | 5.80 | 1,336 | 5.4 / 52.7 | 356 |
+| baseline | 2 | 2,512,935 | 5.53 | 764 | 4.5 / 35.0 | 328 |
+| baseline | 3 | 2,493,779 | 5.31 | 698 | 3.1 / 28.3 | 321 |
+| 521e232 | 1 | 2,511,750 | 4.43 | 502 | 2.1 / 16.9 | 274 |
+| 521e232 | 2 | 2,492,192 | 4.58 | 448 | 2.2 / 15.5 | 275 |
+| 521e232 | 3 | 2,513,112 | 4.38 | 436 | 2.1 / 14.7 | 275 |
+
+The median CPU time fell by 20%, from 5.53 to 4.43, and the ranges do not overlap. Two things did not improve: the nodes'
+folders ended at 3.9 GiB against 2.9 to 3.3, and a run's slowest audit took 3.6 to 4.7 s against 2.9 to 3.5.
+
+## Where the time goes
+
+A CPU profile from the time of d646874, at 1.5M events and 30,000 queries a second, on 8 busy cores.
+
+| work | share |
+| --- | --- |
+| Lanes | 48.5%: stages 17.6, reading and combining 16.0, applying replicas' deltas 13.9 |
+| Gateway threads | 19.2%, a third of it in the send system call |
+| Compaction | 9.7% |
+| Epoch confirmation and heartbeats | 5.9% |
+| JIT compiler | 5.3% |
+| Scans | 4.6% |
