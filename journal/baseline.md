@@ -54,6 +54,33 @@ target, a p99 within 10 ms.
 The median CPU time fell by 20%, from 5.53 to 4.43, and the ranges do not overlap. Two things did not improve: the nodes'
 folders ended at 3.9 GiB against 2.9 to 3.3, and a run's slowest audit took 3.6 to 4.7 s against 2.9 to 3.5.
 
+## Two fifths of the load on 8 cores
+
+The same kind of machine, the two commits in turn.
+
+```sh
+bin/tidemark bench marrowgate --rate 1000000 --engine-cores 8 --connections 8000 \
+  --warmup 20 --seconds 20 --samples 0 --kafka-dir /dev/shm
+```
+
+All six runs kept up, answered 20,000 queries a second and had every checked answer right. All six missed the latency
+target.
+
+| commit | run | events/s | CPU s per million | freshness p99, ms | latency p50 / p99, ms | written, MB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| baseline | 1 | 993,238 | 6.44 | 563 | 2.9 / 45.1 | 151 |
+| baseline | 2 | 1,004,213 | 6.34 | 540 | 3.1 / 45.7 | 150 |
+| baseline | 3 | 1,002,504 | 5.86 | 491 | 2.9 / 36.6 | 150 |
+| bf9577b | 1 | 1,004,812 | 5.96 | 500 | 2.5 / 20.8 | 144 |
+| bf9577b | 2 | 994,011 | 5.29 | 429 | 2.2 / 15.8 | 143 |
+| bf9577b | 3 | 1,003,534 | 5.24 | 416 | 2.1 / 14.9 | 144 |
+
+The median CPU time fell by 17%, from 6.34 to 5.29, but the ranges overlap. The median latency p99 fell from 45 to 16 ms,
+and those ranges do not.
+
+Each commit runs its own copy of the benchmark, and the runs are not quite alike. The baseline's took about 30 s longer
+in all, and ended with 18.8 to 19.8M rows against 15.8 to 15.9M. The cause was not looked into.
+
 ## Where the time goes
 
 A CPU profile from the time of d646874, at 1.5M events and 30,000 queries a second, on 8 busy cores.
