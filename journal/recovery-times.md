@@ -15,7 +15,9 @@ keeps a timeline and is told nothing about faults, so any tool can inject them.
 | --- | --- | --- | --- |
 | d923506, 3 tries each | 1.8, 1.9, 1.8 s | 1.5, 3.2, 3.6 s | stale for 26 s or more; lag piled up to 22 s |
 | 7522431, 1 try each | 1.9 s | 1.4 s | lag 39 s and rising, with no worker failing |
-| 67bd51b, 10 tries each | 0.8 to 1.3 s | 1.6 to 1.8 s | lag 5 s at most |
+| 67bd51b, 10 tries each | 0.8 to 1.3 s | 1.6 to 1.8 s | lag 5 s at most; the return stalled commits for 1.8 to 3.2 s |
+| 10ae9ba, 5 kills | 0.5 to 1.1 s | not run | lag piled up to 8.3 s |
+| 20fd7f1, 10 kills | 0.5 to 0.7 s | not run | lag 1.6 s at most, but 2.7 s a minute after the last; returns 0.5 to 1.3 s |
 
 - **The return does the harm, not the loss.** A restarted worker got its full share back at once. It ran
   at 1.9 of its 2 cores, the compiler taking up to 0.8 in a later run, and the cluster fell to 310,000
@@ -25,9 +27,12 @@ keeps a timeline and is told nothing about faults, so any tool can inject them.
 - **Balancing by load made equal workers thrash** (7522431). With any backlog some worker is saturated,
   and relieving it saturates the next: 25 generations in 200 s. Since 67bd51b a worker is relieved only
   if the others are under 35% busy. That threshold was the first one tried.
+- **A rehearsal took the harm out of the return** (5682e29). The restarted worker runs the pipelines on
+  real events before it becomes a member. The timeouts changed in between too, and the machines differed.
 - **Shedding load turned waits into failures.** On d923506, a second gateway kill made queries wait
   up to 2.8 s and the survivors refused none. Since a0f7707 they waited up to 2.25 s, and tens of thousands
-  were refused.
+  were refused. With more patient shedding, the worst of ten kills refused 9,942 (20fd7f1) and 28,853
+  (704d2bc, same machines), and waits stayed under 1.5 s.
 
 ## Tried without a clear gain
 
@@ -61,3 +66,24 @@ Two runs (28 and 2 faults) kept every promise. The other two did not recover:
   state. The cluster admitted them. One failed on the same rows in every generation, about once a second,
   and commits all but stopped. Nothing checks that nodes run the same build. That run also had two
   answers 2.01 and 2.02 s old under a `max_staleness` of 2 s.
+
+## What the long runs found
+
+- **Commits could wait for good** (4 of 2,800 seeds on 20fd7f1: 139, 241, 1324, 1876). Workers heard of a
+  commit only once. One that missed the last notice did not know that its copy was behind, so never
+  fetched, while commits waited for that copy. Since 24f9bf3 the leader repeats the notice while commits
+  wait. The runs of 24 seeds during development were too short to show it.
+- **`max_staleness` refused everything after the leader's clock jumped ahead and back** (5 of 10 checker
+  runs on 20fd7f1). Gateways took the epoch's time, which never falls, for the present, and compared it
+  with the leader's real clock. Since 704d2bc the commit record carries that clock too.
+- **`FaultsUnderLoadTest` failed on two cores**, on its time limits only. Three cold nodes were compiling
+  at once. Its command, seven times with each option for the nodes (704d2bc):
+
+  | Option | Passed | Slowest return to health |
+  | --- | --- | --- |
+  | None | 4 | 36 s |
+  | Compiler threads at niceness 10 | 0 | 31 s |
+  | The optimising compiler's thresholds 20 times higher | 4 | 25 s |
+  | No optimising compiler | 7 | 19 s |
+
+  The [launcher](launcher.md) now chooses the last for tiny nodes. The test is unchanged.
