@@ -3,7 +3,7 @@
 The tag `baseline` is commit 10dff1a. It is the first on which the benchmark ran the main job from Kafka, on three
 processes, with every answer right. The goal is 2.5M events and 50,000 queries a second on 8 cores. It is not met.
 
-Every run here is `bin/tidemark bench marrowgate`, and lasts well under the 15 minutes that a headline figure needs.
+Every run here is `bin/tidemark bench marrowgate`, and short. The one run of 15 minutes has no baseline beside it.
 [Performance](../docs/performance.md) gives the method.
 
 ## The first run
