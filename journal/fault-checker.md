@@ -35,7 +35,7 @@ checks find when threads are preempted all the time. They say nothing about reco
 
 | commit | clusters | faults | events a second | answers | time limits |
 | --- | --- | --- | --- | --- | --- |
-| 056c253 | 3, 3 and 5 nodes | 80 | 20,000 | **A confirmed transaction was lost, and a refused one took effect.** | Missed. Two runs ended early, unhealthy 60 s after `kill-all`. |
+| 6268cc8 | 3, 3 and 5 nodes | 80 | 20,000 | **A confirmed transaction was lost, and a refused one took effect.** | Missed. Two runs ended early, unhealthy 60 s after `kill-all`. |
 | d47cc35 | 3, 3 and 5 nodes, no optimizing compiler | 3 | 20,000 | Right. | No cluster caught up after its first fault. |
 | a0f7707 | 3, 3 and 4 nodes | 140 | 5,000 | Right, but for `max_staleness`. | Missed after 4 faults, and freshness reached 9 s between faults. |
 | a0f7707 | 3 nodes, 24 writers each | 5 | 1,000 | Right, but for `max_staleness`. **A node crashed.** | Missed. |
