@@ -3,6 +3,7 @@ package io.tidemark.bench;
 import io.tidemark.bench.backoffice.BackofficeCommand;
 import io.tidemark.bench.failover.FailoverCommand;
 import io.tidemark.bench.flink.FlinkCommand;
+import io.tidemark.bench.largestate.LargeStateCommand;
 import io.tidemark.bench.marrowgate.MarrowgateCommand;
 import io.tidemark.bench.nexmark.NexmarkCommand;
 import io.tidemark.bench.overload.OverloadCommand;
@@ -20,6 +21,7 @@ import picocli.CommandLine.Command;
       MarrowgateCommand.class,
       FailoverCommand.class,
       OverloadCommand.class,
+      LargeStateCommand.class,
       BackofficeCommand.class,
       NexmarkCommand.class,
       FlinkCommand.class,

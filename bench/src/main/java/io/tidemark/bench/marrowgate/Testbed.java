@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A broker and a cluster: started and cleared away here, unless the options name others. */
@@ -103,7 +104,15 @@ public final class Testbed implements AutoCloseable {
     return Usage.of(pids(), members.stream().map(LocalCluster.Member::dataDir).toList());
   }
 
-  List<Long> deadNodes() {
+  /** Returns the most memory that any one node has had resident, mapped files included. */
+  public OptionalLong peakNodeBytes() {
+    return pids().stream()
+        .flatMap(pid -> Usage.procField(pid, "status", "VmHWM").stream())
+        .mapToLong(kibibytes -> 1024 * Long.parseLong(kibibytes))
+        .max();
+  }
+
+  public List<Long> deadNodes() {
     return pids().stream().filter(pid -> ProcessHandle.of(pid).isEmpty()).toList();
   }
 

@@ -65,4 +65,10 @@ public final class TestbedOptions {
   List<Long> pids = new ArrayList<>();
 
   boolean needsKafka = true;
+
+  /** Returns these options, changed so that no broker is started. */
+  public TestbedOptions withoutKafka() {
+    needsKafka = false;
+    return this;
+  }
 }
