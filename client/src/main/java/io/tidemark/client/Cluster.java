@@ -25,6 +25,25 @@ public interface Cluster {
    */
   void confirm(Executor executor, Confirmation callback);
 
+  /** Does what {@link #confirm} does, and completes on the executor. */
+  default CompletableFuture<Snapshot> confirmed(Executor executor) {
+    CompletableFuture<Snapshot> result = new CompletableFuture<>();
+    confirm(
+        executor,
+        new Confirmation() {
+          @Override
+          public void confirmed(Snapshot snapshot) {
+            result.complete(snapshot);
+          }
+
+          @Override
+          public void failed(SqlException cause) {
+            result.completeExceptionally(cause);
+          }
+        });
+    return result;
+  }
+
   /** Returns how much room ingest leaves for queries at present. */
   Pressure pressure();
 

@@ -122,7 +122,7 @@ public final class ClusterClient implements Cluster {
 
   @Override
   public CompletableFuture<Snapshot> pinned(long epoch) {
-    return confirmed()
+    return confirmed(loop)
         .thenCompose(latest -> {
           Snapshot known = pinned.get(epoch);
           if (known != null && ((EpochSnapshot) latest).pinned().contains(epoch)) {
@@ -160,7 +160,7 @@ public final class ClusterClient implements Cluster {
   @Override
   public CompletableFuture<Void> execute(Statement.Ddl ddl, CompletableFuture<?> cancel) {
     // A gateway that is cut off says so before it sends anything, while the outcome is still known.
-    return confirmed()
+    return confirmed(loop)
         .thenAccept(snapshot -> checkCompiles(ddl, snapshot))
         .thenCompose(_ -> define(ddl, cancel))
         .thenCompose(version ->
@@ -178,7 +178,7 @@ public final class ClusterClient implements Cluster {
     } else {
       // Otherwise this would run on the caller's thread whenever the confirmation is first.
       var _ =
-          confirmed()
+          confirmed(loop)
               .whenCompleteAsync(
                   (_, failure) -> {
                     if (failure == null) {
@@ -221,25 +221,6 @@ public final class ClusterClient implements Cluster {
     return new EpochSnapshot(this, heard, feed.placement().shards().size());
   }
 
-  /** Completes on the loop. */
-  private CompletableFuture<Snapshot> confirmed() {
-    CompletableFuture<Snapshot> result = new CompletableFuture<>();
-    confirmer.confirm(
-        loop,
-        new Confirmation() {
-          @Override
-          public void confirmed(Snapshot snapshot) {
-            result.complete(snapshot);
-          }
-
-          @Override
-          public void failed(SqlException cause) {
-            result.completeExceptionally(cause);
-          }
-        });
-    return result;
-  }
-
   private <T> CompletableFuture<T> command(
       Command command, Class<T> resultType, Outcome.Failed onSilence) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
@@ -274,7 +255,7 @@ public final class ClusterClient implements Cluster {
         switch (ddl) {
           case Statement.Create create -> List.of(create.relation());
           case Statement.Replace replace -> replace.versions();
-          case Statement.Drop _, Statement.PauseSource _ -> List.of();
+          case Statement.Drop _, Statement.PauseSource _, Statement.ChangeUser _ -> List.of();
         };
     if (added.stream().anyMatch(Relation.View.class::isInstance)) {
       DataflowPlan.of(snapshot.catalog().adding(added, List.of()), snapshot.shardCount()).check();

@@ -23,6 +23,7 @@ import io.tidemark.client.Cluster;
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.admission.Turns;
+import io.tidemark.gateway.auth.Security;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.session.ConfirmationBatches;
 import io.tidemark.gateway.session.Services;
@@ -41,6 +42,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,6 +66,7 @@ public final class Gateway implements AutoCloseable {
       Cluster cluster,
       InetSocketAddress address,
       GatewayLimits limits,
+      @Nullable Security security,
       Consumer<Relation.Source> validateSource) {
     int threads = limits.threads();
     boolean epoll = Epoll.isAvailable();
@@ -116,7 +119,7 @@ public final class Gateway implements AutoCloseable {
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(
                     LEAST_READ_BYTES, LEAST_READ_BYTES, MOST_READ_BYTES))
-            .childHandler(new Acceptor(services))
+            .childHandler(new Acceptor(services, security))
             .bind(address)
             .awaitUninterruptibly();
   }
@@ -124,6 +127,7 @@ public final class Gateway implements AutoCloseable {
   /**
    * Starts listening.
    *
+   * @param security null for a gateway that asks for no password and offers no TLS
    * @param validateSource throws a {@link SqlException} if a new source's options are wrong. It may
    *     block.
    * @throws UncheckedIOException if the address cannot be bound
@@ -132,14 +136,15 @@ public final class Gateway implements AutoCloseable {
       Cluster cluster,
       InetSocketAddress address,
       GatewayLimits limits,
+      @Nullable Security security,
       Consumer<Relation.Source> validateSource) {
-    Gateway gateway = new Gateway(cluster, address, limits, validateSource);
+    Gateway gateway = new Gateway(cluster, address, limits, security, validateSource);
     if (!gateway.listening.isSuccess()) {
       gateway.close();
       throw new UncheckedIOException(
           "cannot serve SQL on " + address, new IOException(gateway.listening.cause()));
     }
-    if (!gateway.address().getAddress().isLoopbackAddress()) {
+    if (security == null && !gateway.address().getAddress().isLoopbackAddress()) {
       LOG.warn("SQL is served on {} without passwords or encryption", address);
     }
     return gateway;
@@ -158,16 +163,18 @@ public final class Gateway implements AutoCloseable {
 
   private static final class Acceptor extends ChannelInitializer<Channel> {
     private final Map<Executor, Services> servicesByLoop;
+    private final @Nullable Security security;
     private final Registry registry = new Registry();
 
-    Acceptor(Map<Executor, Services> servicesByLoop) {
+    Acceptor(Map<Executor, Services> servicesByLoop, @Nullable Security security) {
+      this.security = security;
       this.servicesByLoop = servicesByLoop;
     }
 
     @Override
     protected void initChannel(Channel channel) {
       Services services = requireNonNull(servicesByLoop.get(channel.eventLoop()));
-      channel.pipeline().addLast(new Connection(channel, services, registry));
+      channel.pipeline().addLast(new Connection(channel, services, registry, security));
     }
   }
 }

@@ -23,7 +23,7 @@ abstract class GatewayFixture {
   @BeforeEach
   void start() throws IOException {
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    gateway = Gateway.start(cluster, anyPort, limits(), GatewayFixture::validate);
+    gateway = Gateway.start(cluster, anyPort, limits(), null, GatewayFixture::validate);
     client = connect();
   }
 

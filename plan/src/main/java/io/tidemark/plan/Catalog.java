@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The definitions of one epoch.
@@ -22,13 +23,14 @@ import java.util.stream.Stream;
  * @param nextId the id that the next relation gets
  * @param userRelations in order of creation, so each comes after those that it depends on
  */
-public record Catalog(long version, int nextId, List<Relation> userRelations, List<Build> builds) {
+public record Catalog(
+    long version, int nextId, List<Relation> userRelations, List<Build> builds, List<User> users) {
   public static final int FIRST_USER_ID = 1000;
   public static final Catalog EMPTY = new Catalog(0, FIRST_USER_ID, List.of());
 
-  /** Makes a catalog without builds. */
+  /** Makes a catalog without builds or users. */
   public Catalog(long version, int nextId, List<Relation> userRelations) {
-    this(version, nextId, userRelations, List.of());
+    this(version, nextId, userRelations, List.of(), List.of());
   }
 
   /** Returns the system relations and then the users'. */
@@ -116,7 +118,8 @@ public record Catalog(long version, int nextId, List<Relation> userRelations, Li
             version + 1,
             nextId + ids.size(),
             List.copyOf(all),
-            Stream.concat(builds.stream(), Stream.of(build)).toList());
+            Stream.concat(builds.stream(), Stream.of(build)).toList(),
+            users);
     return relations.stream().anyMatch(Relation.View.class::isInstance)
         ? added
         : added.publishing(build);
@@ -132,7 +135,8 @@ public record Catalog(long version, int nextId, List<Relation> userRelations, Li
             .map(relation ->
                 build.adds().contains(relation.id()) ? relation.withBuilding(false) : relation)
             .toList(),
-        builds.stream().filter(other -> !other.equals(build)).toList());
+        builds.stream().filter(other -> !other.equals(build)).toList(),
+        users);
   }
 
   /** Returns the catalog without some relations, and without all that they are built with. */
@@ -142,7 +146,8 @@ public record Catalog(long version, int nextId, List<Relation> userRelations, Li
         version + 1,
         nextId,
         userRelations.stream().filter(relation -> !gone.contains(relation.id())).toList(),
-        builds.stream().filter(build -> !gone.contains(build.id())).toList());
+        builds.stream().filter(build -> !gone.contains(build.id())).toList(),
+        users);
   }
 
   /** Returns some relations, and all that is added by the builds that add or replace them. */
@@ -162,6 +167,22 @@ public record Catalog(long version, int nextId, List<Relation> userRelations, Li
         version + 1,
         nextId,
         userRelations.stream().map(old -> old.id().equals(changed.id()) ? changed : old).toList(),
-        builds);
+        builds,
+        users);
+  }
+
+  public Optional<User> user(String name) {
+    return users.stream().filter(user -> user.name().equals(name)).findFirst();
+  }
+
+  /** Returns the catalog in which a name stands for another user, or with null for none. */
+  public Catalog withUser(String name, @Nullable User user) {
+    Stream<User> others = users.stream().filter(other -> !other.name().equals(name));
+    return new Catalog(
+        version + 1,
+        nextId,
+        userRelations,
+        builds,
+        Stream.concat(others, Stream.ofNullable(user)).toList());
   }
 }

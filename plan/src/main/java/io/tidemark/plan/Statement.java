@@ -81,6 +81,22 @@ public sealed interface Statement {
   /** ALTER SOURCE with PAUSE or RESUME. */
   record PauseSource(String name, boolean paused) implements Ddl {}
 
+  /** CREATE, ALTER or DROP USER. What is null stays as it is. */
+  record ChangeUser(
+      Verb verb,
+      String name,
+      boolean ifExists,
+      @Nullable Boolean administrator,
+      @Nullable Password password)
+      implements Ddl {
+    /** The statement's first word. */
+    public enum Verb {
+      CREATE,
+      ALTER,
+      DROP
+    }
+  }
+
   /** A statement that changes a table's rows. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   sealed interface Write extends Statement {

@@ -48,7 +48,8 @@ final class SimulatedCluster {
               2,
               1 << 28,
               SHARDS,
-              nodes);
+              nodes,
+              null);
       SimulatedNode node =
           simulation.addNode(
               name,

@@ -6,6 +6,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -16,6 +17,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class LocalCluster implements AutoCloseable {
   private final Path dir;
   private final Options options;
+  private final Map<String, String> environment;
   private final Thread stopAtExit = new Thread(this::down, "stop-cluster");
   private volatile List<Member> members = List.of();
 
@@ -41,14 +43,20 @@ public final class LocalCluster implements AutoCloseable {
   public record Member(
       String name, List<String> roles, OptionalLong pid, Path dataDir, int sqlPort, Path logFile) {}
 
-  private LocalCluster(Path dir, Options options) {
+  private LocalCluster(Path dir, Options options, Map<String, String> environment) {
+    this.environment = environment;
     this.dir = dir;
     this.options = options;
   }
 
   /** Creates a cluster in the folder, and returns once it serves SQL. */
   public static LocalCluster start(Path dir, Options options) {
-    LocalCluster cluster = new LocalCluster(dir, options);
+    return start(dir, options, Map.of());
+  }
+
+  /** Creates a cluster whose commands and nodes get further environment variables. */
+  public static LocalCluster start(Path dir, Options options, Map<String, String> environment) {
+    LocalCluster cluster = new LocalCluster(dir, options, environment);
     int basePort =
         options.basePort() > 0 ? options.basePort() : FreePorts.range(10 * options.nodes());
     Runtime.getRuntime().addShutdownHook(cluster.stopAtExit);
@@ -156,6 +164,7 @@ public final class LocalCluster implements AutoCloseable {
   private ProcessBuilder command(String verb, String... arguments) {
     ProcessBuilder call = Commands.tidemark("cluster", verb, "--dir=" + dir);
     call.command().addAll(List.of(arguments));
+    call.environment().putAll(environment);
     return call;
   }
 

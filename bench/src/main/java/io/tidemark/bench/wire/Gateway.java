@@ -1,7 +1,7 @@
 package io.tidemark.bench.wire;
 
+import io.tidemark.testkit.Logins;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 
@@ -23,7 +23,7 @@ public record Gateway(String host, int port) {
 
   /** Opens a connection on which a statement fails if the gateway stays silent for this long. */
   public Connection connect(Duration patience) throws SQLException {
-    return DriverManager.getConnection(
+    return Logins.connect(
         "jdbc:postgresql://%s:%d/%s?user=%s&loginTimeout=%d&socketTimeout=%d"
             .formatted(host, port, ACCOUNT, ACCOUNT, TIMEOUT_SECONDS, patience.toSeconds()));
   }

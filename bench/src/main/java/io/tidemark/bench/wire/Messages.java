@@ -7,8 +7,26 @@ import java.util.List;
 /** Writes a client's messages. Parameters and results are text. */
 public final class Messages {
   private static final int PROTOCOL_3_0 = 3 << 16;
+  private static final int TLS_REQUEST = 80877103;
 
   private Messages() {}
+
+  static void askForTls(ByteBuf out) {
+    out.writeInt(2 * Integer.BYTES).writeInt(TLS_REQUEST);
+  }
+
+  static void firstProof(ByteBuf out, String mechanism, String message) {
+    int start = begin(out, 'p');
+    string(out, mechanism);
+    out.writeInt(message.length()).writeCharSequence(message, StandardCharsets.US_ASCII);
+    end(out, start);
+  }
+
+  static void lastProof(ByteBuf out, String message) {
+    int start = begin(out, 'p');
+    out.writeCharSequence(message, StandardCharsets.US_ASCII);
+    end(out, start);
+  }
 
   static void startup(ByteBuf out) {
     int start = out.writerIndex();

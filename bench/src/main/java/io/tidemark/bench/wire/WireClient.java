@@ -2,6 +2,7 @@ package io.tidemark.bench.wire;
 
 import static java.util.Objects.requireNonNull;
 
+import com.ongres.scram.common.exception.ScramException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -43,6 +44,7 @@ public final class WireClient extends ByteToMessageDecoder {
 
   private final Gateway gateway;
   private @Nullable Channel channel;
+  private @Nullable Login login;
   private @Nullable Reply reply;
   private @Nullable List<String> rows;
   private @Nullable String error;
@@ -71,7 +73,7 @@ public final class WireClient extends ByteToMessageDecoder {
     var _ =
         connecting.addListener(outcome -> {
           if (outcome.isSuccess()) {
-            send(Messages::startup, null, opened);
+            login = new Login(connecting.channel());
           } else {
             lose(outcome.cause().toString());
           }
@@ -106,7 +108,9 @@ public final class WireClient extends ByteToMessageDecoder {
   }
 
   @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused)
+      throws ScramException {
+    requireNonNull(login).readTlsAnswer(in);
     while (in.readableBytes() >= HEADER_BYTES
         && in.readableBytes() > in.getInt(in.readerIndex() + 1)) {
       byte type = in.readByte();
@@ -117,6 +121,8 @@ public final class WireClient extends ByteToMessageDecoder {
         error = errorField(body, 'C') + " " + errorField(body, 'M');
       } else if (type == 'Z') {
         finish();
+      } else if (type == 'R') {
+        login.authenticate(body);
       }
     }
   }

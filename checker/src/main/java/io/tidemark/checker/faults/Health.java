@@ -1,7 +1,7 @@
 package io.tidemark.checker.faults;
 
+import io.tidemark.testkit.Logins;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -46,7 +46,7 @@ record Health(List<String> gateways, int shards) {
 
   private static List<Member> members(String gateway, boolean mustBeFresh) throws SQLException {
     String url = "jdbc:postgresql://" + gateway + "/tidemark?user=tidemark&socketTimeout=10";
-    try (Connection connection = DriverManager.getConnection(url);
+    try (Connection connection = Logins.connect(url);
         Statement statement = connection.createStatement()) {
       if (mustBeFresh) {
         statement.execute("SET max_staleness = '2s'");

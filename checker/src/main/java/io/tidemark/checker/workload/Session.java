@@ -6,9 +6,9 @@ import io.tidemark.checker.history.Entry;
 import io.tidemark.checker.history.Entry.Mode;
 import io.tidemark.checker.history.Entry.Read;
 import io.tidemark.checker.schema.Query;
+import io.tidemark.testkit.Logins;
 import java.io.IOException;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -134,7 +134,7 @@ final class Session implements AutoCloseable {
 
   private Connection connect() throws SQLException {
     if (connection == null) {
-      connection = DriverManager.getConnection(url);
+      connection = Logins.connect(url);
     }
     return connection;
   }

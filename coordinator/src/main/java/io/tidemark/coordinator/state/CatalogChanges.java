@@ -25,6 +25,7 @@ final class CatalogChanges {
       case Statement.Replace replace -> replace(catalog, replace);
       case Statement.Drop drop -> drop(catalog, drop);
       case Statement.PauseSource pause -> pause(catalog, pause);
+      case Statement.ChangeUser change -> UserChanges.apply(catalog, change);
     };
   }
 

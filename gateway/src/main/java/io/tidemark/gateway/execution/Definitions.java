@@ -49,6 +49,7 @@ final class Definitions {
           "CREATE " + Statement.ObjectKind.of(replace.versions().getFirst()).keywords();
       case Statement.Drop drop -> "DROP " + drop.kind().keywords();
       case Statement.PauseSource _ -> "ALTER SOURCE";
+      case Statement.ChangeUser user -> user.verb() + " ROLE";
     };
   }
 }

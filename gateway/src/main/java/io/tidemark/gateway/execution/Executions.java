@@ -27,6 +27,7 @@ public final class Executions {
   public static Execution start(
       Session session, Planning planning, Vector[] parameters, boolean last) {
     Plan plan = planning.plan();
+    Privileges.check(session, plan);
     if (session.transaction().deferredDdl() != null && !plan.endsTransaction()) {
       throw Definitions.notAlone();
     }

@@ -71,7 +71,8 @@ final class SessionCalls {
       case WAIT_FOR_OFFSET ->
           Pending.afterCancellable(waitForOffset(arguments), _ -> withResult.apply(true));
       case CURRENT_SETTING -> withResult.apply(setting(Setting.named(text(arguments[0]))));
-      case CURRENT_DATABASE, CURRENT_USER -> withResult.apply(Session.USER_AND_DATABASE);
+      case CURRENT_DATABASE -> withResult.apply(Session.DATABASE);
+      case CURRENT_USER -> withResult.apply(session.user());
       case CURRENT_SCHEMA -> withResult.apply(setting(Setting.SEARCH_PATH));
       case VERSION -> withResult.apply("PostgreSQL " + setting(Setting.SERVER_VERSION));
     };

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
  * string or until Sync. BEGIN turns that into a block, which an error leaves failed until it ends.
  */
 public final class Session implements AutoCloseable {
-  public static final String USER_AND_DATABASE = "tidemark";
+  public static final String DATABASE = "tidemark";
 
   private static final CompletableFuture<?> NOTHING_TO_DO = CompletableFuture.completedFuture(true);
 
@@ -34,6 +34,7 @@ public final class Session implements AutoCloseable {
 
   private final Services services;
   private final Waiter waiter;
+  private final String user;
   private final Confirmations confirmations;
   private final Changes changes;
   private final Variables variables;
@@ -43,7 +44,8 @@ public final class Session implements AutoCloseable {
   private Status status = Status.IMPLICIT;
   private boolean admitted;
 
-  public Session(Services services, Waiter waiter, Settings settings) {
+  public Session(Services services, Waiter waiter, String user, Settings settings) {
+    this.user = user;
     this.services = services;
     this.waiter = waiter;
     confirmations = new Confirmations(services.confirmations(), waiter);
@@ -57,6 +59,10 @@ public final class Session implements AutoCloseable {
 
   public Services services() {
     return services;
+  }
+
+  public String user() {
+    return user;
   }
 
   public Waiter waiter() {

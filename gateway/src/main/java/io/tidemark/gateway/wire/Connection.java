@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.gateway.auth.Security;
 import io.tidemark.gateway.session.Services;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Waiter;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** The objects of a session and its socket, with an ordinary query under way. */
   private static final int CONNECTION_BYTES = 3 << 10;
 
+  private static final int TLS_BYTES = 8 << 10;
+
   /** What may wait for a client that does not read, unless its rows are huge. */
   private static final int BACKED_UP_BYTES = 160 << 10;
 
@@ -38,6 +42,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final Registry registry;
   private final Inbox in = new Inbox();
   private final Outbox out;
+  private final Waiter waiter;
+  private @Nullable Login login;
+  private int fixedBytes = CONNECTION_BYTES;
   private @Nullable Future<?> startupTimeout;
   private @Nullable Conversation conversation;
   private long cancelKey;
@@ -46,18 +53,23 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private boolean closing;
   private long outputBytes;
 
-  public Connection(Channel channel, Services services, Registry registry) {
+  public Connection(
+      Channel channel, Services services, Registry registry, @Nullable Security security) {
     this.channel = channel;
     this.services = services;
     this.registry = registry;
     out = new Outbox(channel);
     memory = services.capacity().newAccount();
+    waiter = new Waiter(channel.eventLoop(), this::drive);
+    login = new Login(channel, in, out, services.cluster(), waiter, security);
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
     startupTimeout =
         channel.eventLoop().schedule(this::close, STARTUP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    // Even a connection that says nothing counts against the limits.
+    drive();
   }
 
   @Override
@@ -91,7 +103,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
+    if (!(cause instanceof IOException || cause.getCause() instanceof SSLException)) {
       LOG.warn("Closing the connection from {}", channel.remoteAddress(), cause);
     }
     close();
@@ -131,12 +143,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void takeTurn() {
-    while (conversation == null && !closing) {
-      Message message = in.takeUntyped();
-      if (message == null) {
-        break;
-      }
-      start(Startup.read(message));
+    if (login != null) {
+      Startup request = login.advance();
+      fixedBytes = CONNECTION_BYTES + (Login.isEncrypted(channel) ? TLS_BYTES : 0);
+      start(request);
     }
     if (conversation != null) {
       conversation.advance();
@@ -164,31 +174,28 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       // Not before, so that a slow stream that has got its room is never cut off for lack of it.
       outputBytes = 0;
     }
-    memory.set(CONNECTION_BYTES + in.extraBytes() + outputBytes);
+    memory.set(fixedBytes + in.extraBytes() + outputBytes);
   }
 
-  private void start(Startup request) {
+  private void start(@Nullable Startup request) {
     switch (request) {
-      case Startup.Encrypt _ -> out.declineEncryption();
       case Startup.Cancel(long key) -> {
         closing = true;
         // Clients wait for this socket to close, so that the cancel cannot hit a later statement.
         registry.cancel(key, channel::close);
       }
       case Startup.Connect connect -> connect(connect);
+      case null, default -> {}
     }
   }
 
   private void connect(Startup.Connect request) {
     cancelStartupTimeout();
+    login = null;
     chargeMemory();
     cancelKey = registry.add(this);
-    Waiter waiter = new Waiter(channel.eventLoop(), this::drive);
-    Session session = new Session(services, waiter, request.settings());
+    Session session = new Session(services, waiter, request.user(), request.settings());
     conversation = new Conversation(new Client(session, in, out), channel.eventLoop());
-    if (request.version() != Startup.VERSION_3_0 || !request.extensions().isEmpty()) {
-      out.negotiateProtocol(Startup.VERSION_3_0, request.extensions());
-    }
     out.authenticated();
     out.cancelKey(cancelKey);
     conversation.readyForQuery();

@@ -37,6 +37,20 @@ final class Inbox {
     return bytes.readableBytes() < length ? null : takeBody();
   }
 
+  /** Returns the next message of a client that has yet to prove who it is, if it is whole. */
+  @Nullable Message takePassword() {
+    if (bytes.readableBytes() >= HEADER_BYTES
+        && (bytes.getByte(bytes.readerIndex()) != Message.PASSWORD
+            || bytes.getInt(bytes.readerIndex() + 1) > MAX_STARTUP_BYTES)) {
+      throw new Fatal(SqlState.PROTOCOL_VIOLATION, "expected a SASL response");
+    }
+    return nextType() == NONE ? null : take();
+  }
+
+  boolean isEmpty() {
+    return !bytes.isReadable();
+  }
+
   /** Returns the type of the next message, or {@link #NONE} until all of it is there. */
   int nextType() {
     return typeAt(bytes.readerIndex());

@@ -18,6 +18,7 @@ record Message(ByteBuf body) {
   static final char FLUSH = 'H';
   static final char FUNCTION_CALL = 'F';
   static final char PARSE = 'P';
+  static final char PASSWORD = 'p';
   static final char QUERY = 'Q';
   static final char SYNC = 'S';
   static final char TERMINATE = 'X';

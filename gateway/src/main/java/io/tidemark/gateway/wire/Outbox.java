@@ -78,8 +78,8 @@ final class Outbox {
   }
 
   /** Answers a request for encryption, with a lone byte and no message around it. */
-  void declineEncryption() {
-    buffer().writeByte('N');
+  void answerEncryption(boolean accepted) {
+    buffer().writeByte(accepted ? 'S' : 'N');
     complete = out.writerIndex();
     flushSoon();
   }
@@ -87,6 +87,25 @@ final class Outbox {
   void negotiateProtocol(int version, List<String> unknownOptions) {
     begin('v').writeInt(version).writeInt(unknownOptions.size());
     unknownOptions.forEach(this::string);
+    end();
+  }
+
+  void askForPassword(List<String> mechanisms) {
+    begin('R').writeInt(10);
+    mechanisms.forEach(this::string);
+    out.writeByte(0);
+    end();
+    flushSoon();
+  }
+
+  void challenge(String text) {
+    begin('R').writeInt(11).writeCharSequence(text, StandardCharsets.UTF_8);
+    end();
+    flushSoon();
+  }
+
+  void acceptPassword(String signature) {
+    begin('R').writeInt(12).writeCharSequence(signature, StandardCharsets.UTF_8);
     end();
   }
 

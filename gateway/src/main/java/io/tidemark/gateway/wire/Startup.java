@@ -1,10 +1,8 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
 import io.tidemark.gateway.session.Settings;
 import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,7 +18,7 @@ sealed interface Startup {
   int GSS_CODE = 80877104;
 
   /** A request for TLS or GSSAPI. */
-  record Encrypt() implements Startup {}
+  record Encrypt(boolean tls) implements Startup {}
 
   /** A request to cancel another connection's statement. */
   record Cancel(long key) implements Startup {}
@@ -30,7 +28,9 @@ sealed interface Startup {
    *
    * @param extensions the protocol's optional features that it names; none is supported
    */
-  record Connect(int version, List<String> extensions, Settings settings) implements Startup {
+  record Connect(
+      int version, String user, String database, List<String> extensions, Settings settings)
+      implements Startup {
     private static final Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([\\w-]+)=(\\S*)\\s*");
 
     private static Connect read(int version, Message message) {
@@ -39,8 +39,7 @@ sealed interface Startup {
         fields.put(name, message.string());
       }
       String user = fields.getOrDefault("user", "");
-      checkExists("role", user, SqlState.INVALID_AUTHORIZATION_SPECIFICATION);
-      checkExists("database", fields.getOrDefault("database", user), SqlState.INVALID_CATALOG_NAME);
+      String database = fields.getOrDefault("database", user);
       List<String> extensions = new ArrayList<>();
       Settings settings = Settings.DEFAULTS;
       for (var field : fields.entrySet()) {
@@ -53,16 +52,7 @@ sealed interface Startup {
           case String name -> settings = settings.with(Setting.named(name), field.getValue());
         }
       }
-      return new Connect(version, extensions, settings);
-    }
-
-    private static void checkExists(String kind, String name, SqlState otherwise) {
-      if (!name.equals(Session.USER_AND_DATABASE)) {
-        throw new SqlException(
-            otherwise,
-            "%s \"%s\" does not exist; use \"%s\""
-                .formatted(kind, name, Session.USER_AND_DATABASE));
-      }
+      return new Connect(version, user, database, extensions, settings);
     }
 
     private static Settings withOptions(Settings settings, String options) {
@@ -81,7 +71,7 @@ sealed interface Startup {
   static Startup read(Message message) {
     int code = message.int32();
     if (code == SSL_CODE || code == GSS_CODE) {
-      return new Encrypt();
+      return new Encrypt(code == SSL_CODE);
     }
     if (code == CANCEL_CODE) {
       return new Cancel(message.slice(Long.BYTES).readLong());

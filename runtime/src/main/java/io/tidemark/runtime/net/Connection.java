@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** One socket to a peer, from its hello to its end. It lives on its {@link Link}'s loop. */
@@ -36,6 +37,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final Shortcut shortcut;
   private final BiConsumer<End, String> onEnd;
   private @Nullable ChannelHandlerContext context;
+  private @Nullable PeerTls tls;
   private volatile boolean welcomed;
   private boolean ended;
   private volatile boolean awaitingReceipt = true;
@@ -54,6 +56,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       close("unknown host " + address.getHostString());
       return;
     }
+    tls = sockets.tls();
     sockets
         .client(loop)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
@@ -109,6 +112,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     context.pipeline().addFirst(Hello.newFrameDecoder());
+    if (tls != null) {
+      context.pipeline().addFirst(tls.connect(context.alloc()));
+    }
     context.writeAndFlush(hello.toFrame());
     var ticks =
         context
@@ -131,6 +137,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       context.pipeline().remove(LengthFieldBasedFrameDecoder.class);
       // Bulk messages come in bursts, which the loop sends with fewer system calls.
       if (!ended
+          && tls == null
           && Traffic.of(hello.channel()) != Traffic.BULK
           && context.channel() instanceof UnixChannel socket) {
         shortcut.open(socket.fd());
@@ -146,7 +153,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    close(cause.toString());
+    if (!welcomed && cause.getCause() instanceof SSLException refusal) {
+      end(End.REFUSED, "the two nodes' credentials differ: " + refusal.getMessage());
+    } else {
+      close(cause.toString());
+    }
   }
 
   private void write(ChannelHandlerContext context, ByteBuf bytes) {

@@ -8,6 +8,7 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.tidemark.runtime.Receivers;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,6 +74,11 @@ final class Greeter extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause.getCause() instanceof SSLException) {
+      LOG.warn(
+          "Refusing a connection from {}: it lacks this cluster's credentials",
+          context.channel().remoteAddress());
+    }
     LOG.debug("No hello from {}", context.channel().remoteAddress(), cause);
     context.close();
   }

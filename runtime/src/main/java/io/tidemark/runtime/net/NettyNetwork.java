@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Messages over TCP. A node listens on one port, and opens one connection for each peer and channel
@@ -23,7 +24,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final String clusterId;
   private final NodeId self;
   private final Address advertised;
-  private final Sockets sockets = new Sockets();
+  private final Sockets sockets;
   private final Receivers receivers = new Receivers();
   private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
 
@@ -31,9 +32,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
    * Starts listening.
    *
    * @param advertised where others reach this node; port 0 stands for the one that it listens on
+   * @param tls null for connections that are neither encrypted nor authenticated
    * @throws UncheckedIOException if the port cannot be had
    */
-  public NettyNetwork(String clusterId, NodeId self, Address listen, Address advertised) {
+  public NettyNetwork(
+      String clusterId, NodeId self, Address listen, Address advertised, @Nullable PeerTls tls) {
+    sockets = new Sockets(tls);
     this.clusterId = clusterId;
     this.self = self;
     var bound =
@@ -43,6 +47,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
                 new ChannelInitializer<SocketChannel>() {
                   @Override
                   protected void initChannel(SocketChannel socket) {
+                    if (tls != null) {
+                      socket.pipeline().addLast(tls.accept(socket.alloc()));
+                    }
                     socket
                         .pipeline()
                         .addLast(

@@ -24,6 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The network's threads and socket options, on epoll where it is available. */
 final class Sockets implements AutoCloseable {
@@ -33,7 +34,10 @@ final class Sockets implements AutoCloseable {
   private final boolean epoll = Epoll.isAvailable();
   private final Map<Traffic, EventLoopGroup> groups = new EnumMap<>(Traffic.class);
 
-  Sockets() {
+  private final @Nullable PeerTls tls;
+
+  Sockets(@Nullable PeerTls tls) {
+    this.tls = tls;
     for (Traffic traffic : Traffic.values()) {
       String name = "net-" + traffic.name().toLowerCase(Locale.ROOT);
       ThreadFactory threads =
@@ -49,6 +53,11 @@ final class Sockets implements AutoCloseable {
               threads,
               epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()));
     }
+  }
+
+  /** Returns what encrypts every connection, or null if they are plain. */
+  @Nullable PeerTls tls() {
+    return tls;
   }
 
   EventLoop nextLoop(Traffic traffic) {

@@ -8,6 +8,7 @@ import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
 import io.tidemark.runtime.net.Address;
 import io.tidemark.runtime.net.NettyNetwork;
+import io.tidemark.runtime.net.PeerTls;
 import io.tidemark.types.NodeId;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -17,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +43,18 @@ public final class SystemPlatform implements Platform, AutoCloseable {
       String clusterId,
       String listenAddress,
       String advertisedAddress,
-      Path dataFolder) {
+      Path dataFolder,
+      @Nullable PeerTls tls) {
+    /** Describes a node without credentials. */
+    public Settings(
+        NodeId node,
+        String clusterId,
+        String listenAddress,
+        String advertisedAddress,
+        Path dataFolder) {
+      this(node, clusterId, listenAddress, advertisedAddress, dataFolder, null);
+    }
+
     public Settings {
       for (String name : List.of(node.name(), clusterId)) {
         if (!name.matches("\\S{1,255}")) {
@@ -81,7 +94,9 @@ public final class SystemPlatform implements Platform, AutoCloseable {
             settings.dataFolder(),
             new Identity(Identity.FORMAT, settings.clusterId(), settings.node().name()));
     try {
-      network = new NettyNetwork(settings.clusterId(), settings.node(), listen, advertised);
+      network =
+          new NettyNetwork(
+              settings.clusterId(), settings.node(), listen, advertised, settings.tls());
     } catch (RuntimeException e) {
       folder.close();
       throw e;

@@ -213,7 +213,7 @@ class NettyNetworkTest {
   }
 
   private NettyNetwork start(NodeId node, Address address) {
-    networks.add(new NettyNetwork("test", node, address, address));
+    networks.add(new NettyNetwork("test", node, address, address, null));
     return networks.getLast();
   }
 

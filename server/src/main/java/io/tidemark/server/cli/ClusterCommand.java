@@ -77,6 +77,13 @@ final class ClusterCommand {
     @Nullable Integer shards;
 
     @Option(
+        names = "--credentials",
+        defaultValue = "${env:TIDEMARK_CREDENTIALS}",
+        paramLabel = "DIR",
+        description = "What the command credentials made. Turns on TLS and passwords.")
+    @Nullable Path credentials;
+
+    @Option(
         names = "--timeout",
         paramLabel = "SECONDS",
         converter = Positive.class,
@@ -109,7 +116,8 @@ final class ClusterCommand {
           count,
           Objects.requireNonNullElse(basePort, ClusterDescription.DEFAULT_BASE_PORT),
           Objects.requireNonNullElse(memoryBytes, share),
-          Objects.requireNonNullElse(shards, ClusterDescription.DEFAULT_SHARDS));
+          Objects.requireNonNullElse(shards, ClusterDescription.DEFAULT_SHARDS),
+          credentialsOr(null));
     }
 
     private ClusterDescription updated(ClusterDescription old) {
@@ -121,7 +129,12 @@ final class ClusterCommand {
           old.nodes(),
           old.basePort(),
           Objects.requireNonNullElse(memoryBytes, old.memoryBytes()),
-          old.shards());
+          old.shards(),
+          credentialsOr(old.credentials()));
+    }
+
+    private @Nullable String credentialsOr(@Nullable String otherwise) {
+      return credentials == null ? otherwise : credentials.toAbsolutePath().toString();
     }
 
     private static void checkUnchanged(String option, @Nullable Integer given, int original) {

@@ -47,7 +47,8 @@ final class DemoCommand implements Callable<Integer> {
             ClusterDescription.DEFAULT_NODES,
             basePort,
             NODE_MEMORY_BYTES,
-            SHARDS);
+            SHARDS,
+            null);
     new Demo(cluster, eventsPerSecond).run(Duration.ofSeconds(seconds));
     return 0;
   }

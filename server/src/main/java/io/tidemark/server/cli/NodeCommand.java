@@ -1,6 +1,7 @@
 package io.tidemark.server.cli;
 
 import io.tidemark.protocol.Role;
+import io.tidemark.server.credentials.Credentials;
 import io.tidemark.server.local.ClusterDescription;
 import io.tidemark.server.local.ClusterFolder;
 import io.tidemark.server.local.CommandFailure;
@@ -83,6 +84,13 @@ final class NodeCommand implements Callable<Integer> {
   HostAndPort sql;
 
   @Option(
+      names = "--credentials",
+      defaultValue = "${env:TIDEMARK_CREDENTIALS}",
+      paramLabel = "DIR",
+      description = "What the command credentials made. Turns on TLS and passwords.")
+  @Nullable Path credentials;
+
+  @Option(
       names = "--machine",
       description = "Copies of a shard go on different machines. Default: the node's name.")
   @Nullable String machine;
@@ -160,7 +168,8 @@ final class NodeCommand implements Callable<Integer> {
         lanes,
         memoryBytes,
         shards,
-        Objects.requireNonNullElse(workers, addresses.size()));
+        Objects.requireNonNullElse(workers, addresses.size()),
+        credentials == null ? null : new Credentials(credentials.toAbsolutePath()));
   }
 
   private Set<Role> checkedRoles(boolean listedAsCoordinator) {

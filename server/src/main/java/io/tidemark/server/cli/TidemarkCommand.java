@@ -8,7 +8,12 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "tidemark",
     description = "A distributed streaming SQL engine, served over the PostgreSQL protocol.",
-    subcommands = {DemoCommand.class, ClusterCommand.class, NodeCommand.class},
+    subcommands = {
+      DemoCommand.class,
+      ClusterCommand.class,
+      NodeCommand.class,
+      CredentialsCommand.class
+    },
     footer = {
       "  bench    Runs a benchmark that checks its answers.",
       "  check    Checks the guarantees while nodes fail under load.",

@@ -1,6 +1,7 @@
 package io.tidemark.server.local;
 
 import io.tidemark.protocol.Role;
+import io.tidemark.server.credentials.Credentials;
 import io.tidemark.server.node.NodeConfig;
 import io.tidemark.types.NodeId;
 import java.net.InetAddress;
@@ -10,14 +11,21 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that it takes to start a local cluster's nodes again.
  *
  * @param memoryBytes the budget of each node
+ * @param credentials their folder, or null if the cluster has none
  */
 public record ClusterDescription(
-    String clusterId, int nodes, int basePort, long memoryBytes, int shards) {
+    String clusterId,
+    int nodes,
+    int basePort,
+    long memoryBytes,
+    int shards,
+    @Nullable String credentials) {
   public static final int DEFAULT_NODES = 3;
   public static final int DEFAULT_BASE_PORT = 5440;
   public static final int DEFAULT_SHARDS = 256;
@@ -71,7 +79,8 @@ public record ClusterDescription(
         Math.ceilDiv(Runtime.getRuntime().availableProcessors(), nodes),
         memoryBytes,
         shards,
-        nodes);
+        nodes,
+        credentials == null ? null : new Credentials(Path.of(credentials)));
   }
 
   private String peerAddress(int index) {

@@ -91,6 +91,9 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
     command.add("node");
     command.addAll(identity());
     command.addAll(settings());
+    if (config.credentials() != null) {
+      command.add("--credentials=" + config.credentials().folder());
+    }
     Process process =
         new ProcessBuilder(command)
             .directory(clusterFolder.toFile())

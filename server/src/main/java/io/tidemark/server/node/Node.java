@@ -38,6 +38,7 @@ public final class Node implements AutoCloseable {
                       cluster,
                       config.sqlAddress(),
                       GatewayLimits.of(config.lanes(), config.roles().contains(Role.WORKER)),
+                      config.credentials() == null ? null : config.credentials().security(),
                       StandardConnectors::validate)));
     } catch (RuntimeException e) {
       platform.close();
@@ -59,6 +60,7 @@ public final class Node implements AutoCloseable {
             config.clusterId(),
             config.listen(),
             config.advertise(),
-            config.dataDir()));
+            config.dataDir(),
+            config.credentials() == null ? null : config.credentials().peerTls()));
   }
 }

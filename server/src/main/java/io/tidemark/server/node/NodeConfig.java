@@ -1,11 +1,13 @@
 package io.tidemark.server.node;
 
 import io.tidemark.protocol.Role;
+import io.tidemark.server.credentials.Credentials;
 import io.tidemark.types.NodeId;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one node runs.
@@ -19,6 +21,7 @@ import java.util.SortedMap;
  * @param lanes how many threads run the dataflow
  * @param shards how many shards a new cluster gets
  * @param workers how many workers a new cluster waits for
+ * @param credentials null for a node that neither encrypts nor asks for passwords
  */
 public record NodeConfig(
     NodeId name,
@@ -34,4 +37,5 @@ public record NodeConfig(
     int lanes,
     long memoryBytes,
     int shards,
-    int workers) {}
+    int workers,
+    @Nullable Credentials credentials) {}

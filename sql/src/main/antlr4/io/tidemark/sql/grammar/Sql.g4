@@ -27,8 +27,11 @@ definition
         | kind='index' 'concurrently'?) ('if' exists='exists')?
         qualifiedName (',' qualifiedName)* (cascade='cascade' | 'restrict')?    # drop
   | 'alter' 'source' qualifiedName (pause='pause' | 'resume')                 # alterSource
+  | verb=('create' | 'alter') ('user' | 'role') name 'with'? userOption*      # defineUser
+  | 'drop' ('user' | 'role') ('if' exists='exists')? name                     # dropUser
   ;
 
+userOption: NAME STRING?;
 ifNotExists: 'if' 'not' 'exists';
 indexKey: (name | expression) ('asc' | descending='desc')? ('nulls' nulls=('first' | 'last'))?;
 tableElements: '(' (tableElement (',' tableElement)*)? ')';
@@ -246,7 +249,7 @@ bareLabel
     | 'insert' | 'interval' | 'isolation' | 'key' | 'last'
   | 'level' | 'local' | 'materialized' | 'next' | 'nulls' | 'numeric' | 'partition' | 'pause'
   | 'pg_catalog' | 'position' | 'prepare' | 'program' | 'quote' | 'read' | 'repeatable' | 'replace'
-  | 'reset' | 'restrict' | 'resume' | 'rollback' | 'row' | 'rows' | 'serializable' | 'session'
+  | 'reset' | 'restrict' | 'resume' | 'role' | 'rollback' | 'row' | 'rows' | 'serializable' | 'session'
   | 'set' | 'show' | 'source' | 'start' | 'stdin' | 'stdout' | 'substring' | 'time' | 'timestamp'
   | 'transaction' | 'trim' | 'uncommitted' | 'unknown' | 'update' | 'values' | 'varchar' | 'view'
   | 'work' | 'write' | 'zone'

@@ -37,8 +37,8 @@ final class UnsupportedSyntax {
           """
           access method, aggregate, cast, collation, conversion, database, default privileges,
           domain, event trigger, extension, foreign, function, group, language, operator,
-          owned, policy, procedure, publication, role, routine, rule, schema, sequence, server,
-          statistics, subscription, system, tablespace, text search, trigger, type, user\
+          owned, policy, procedure, publication, routine, rule, schema, sequence, server,
+          statistics, subscription, system, tablespace, text search, trigger, type\
           """);
 
   private static final List<Phrase> CLAUSES =

@@ -11,8 +11,10 @@ import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
 import io.tidemark.sql.grammar.SqlParser.CreateSourceContext;
 import io.tidemark.sql.grammar.SqlParser.CreateTableContext;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
+import io.tidemark.sql.grammar.SqlParser.DefineUserContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.DropContext;
+import io.tidemark.sql.grammar.SqlParser.DropUserContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
 import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import io.tidemark.types.RelationId;
@@ -55,6 +57,8 @@ final class DefinitionBinder {
       case DropContext drop -> drop(drop);
       case AlterSourceContext alter ->
           new Statement.PauseSource(userName(alter.qualifiedName()), alter.pause != null);
+      case DefineUserContext user -> UserBinder.bind(user);
+      case DropUserContext user -> UserBinder.bind(user);
       default -> throw Errors.unknownRule(definition);
     };
   }

@@ -1,0 +1,62 @@
+package io.tidemark.gateway.execution;
+
+import io.tidemark.gateway.planning.Plan;
+import io.tidemark.gateway.planning.SessionCall;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.plan.Statement;
+import io.tidemark.plan.User;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+
+/** Says which statements a session's user may run. */
+final class Privileges {
+  private Privileges() {}
+
+  static void check(Session session, Plan plan) {
+    String name = session.user();
+    if (name.equals(User.BUILT_IN)) {
+      return;
+    }
+    // The newest catalog and not the statement's, or a pin would bring a dropped user back.
+    User user =
+        session
+            .services()
+            .cluster()
+            .newest()
+            .catalog()
+            .user(name)
+            .orElseThrow(() ->
+                new SqlException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "role \"%s\" was dropped".formatted(name)));
+    if (!user.administrator() && !isForEverybody(plan, name)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: role \"%s\" may only read".formatted(name));
+    }
+  }
+
+  private static boolean isForEverybody(Plan plan, String user) {
+    return switch (plan.statement()) {
+      case Statement.ChangeUser change ->
+          change.verb() == Statement.ChangeUser.Verb.ALTER
+              && change.name().equals(user)
+              && change.administrator() == null;
+      case Statement.Ddl _, Statement.Write _, Statement.CopyIn _ -> false;
+      case Statement.Query _ -> plan.calls().stream().allMatch(Privileges::isForEverybody);
+      case Statement.CopyOut _, Statement.Explain _ -> true;
+      case Statement.Begin _, Statement.Commit _, Statement.Rollback _ -> true;
+      case Statement.SetVariable _, Statement.Show _ -> true;
+      case Statement.Deallocate _, Statement.DiscardAll _ -> true;
+    };
+  }
+
+  private static boolean isForEverybody(SessionCall call) {
+    return switch (call.kind()) {
+      // The pin may be somebody else's.
+      case RELEASE_EPOCH -> false;
+      case PIN_EPOCH, WAIT_FOR_OFFSET -> true;
+      case CURRENT_SETTING, CURRENT_DATABASE, CURRENT_SCHEMA, CURRENT_USER, VERSION -> true;
+    };
+  }
+}

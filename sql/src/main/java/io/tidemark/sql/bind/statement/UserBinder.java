@@ -1,0 +1,49 @@
+package io.tidemark.sql.bind.statement;
+
+import com.google.common.base.Ascii;
+import io.tidemark.plan.Password;
+import io.tidemark.plan.Statement;
+import io.tidemark.plan.Statement.ChangeUser.Verb;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.grammar.SqlParser.DefineUserContext;
+import io.tidemark.sql.grammar.SqlParser.DropUserContext;
+import io.tidemark.sql.grammar.SqlParser.UserOptionContext;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+
+/** Binds the statements about users. A password goes no further than this: only its hash does. */
+final class UserBinder {
+  private UserBinder() {}
+
+  static Statement bind(DefineUserContext user) {
+    Boolean administrator = null;
+    Password password = null;
+    for (UserOptionContext option : user.userOption()) {
+      String word = option.NAME().getText();
+      if (word.equals("password") != (option.STRING() != null)) {
+        throw Errors.syntax("PASSWORD, and no other option of a user, takes a string in quotes");
+      }
+      switch (word) {
+        case "superuser" -> administrator = true;
+        case "nosuperuser" -> administrator = false;
+        case "password" -> password = password(option.STRING().getText());
+        case "login", "encrypted" -> {}
+        default -> throw SqlException.unsupported("the user option " + Ascii.toUpperCase(word));
+      }
+    }
+    Verb verb = user.verb.getText().equals("create") ? Verb.CREATE : Verb.ALTER;
+    return new Statement.ChangeUser(verb, user.name().getText(), false, administrator, password);
+  }
+
+  static Statement bind(DropUserContext user) {
+    return new Statement.ChangeUser(
+        Verb.DROP, user.name().getText(), user.exists != null, null, null);
+  }
+
+  private static Password password(String text) {
+    if (text.isEmpty()) {
+      throw Errors.of(SqlState.INVALID_PARAMETER_VALUE, "a password cannot be empty");
+    }
+    return Password.parseVerifier(text).orElseGet(() -> Password.hash(text));
+  }
+}
