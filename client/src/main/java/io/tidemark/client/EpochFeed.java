@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.ToCoordinator.Knowledge;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Network;
@@ -56,9 +57,10 @@ final class EpochFeed {
 
   private synchronized boolean advance(ToGateway.Update update) {
     boolean changed = false;
-    if (update.placement() != null && update.placement().version() > placement.version()) {
-      update.placement().addresses().forEach(network::introduce);
-      placement = update.placement();
+    Placement next = PlacementChange.apply(placement, update.placement());
+    if (next.version() > placement.version()) {
+      next.addressesSince(placement).forEach(network::introduce);
+      placement = next;
       changed = true;
     }
     EpochSnapshot last = newest;

@@ -2,28 +2,29 @@ package io.tidemark.coordinator;
 
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.History;
+import io.tidemark.coordinator.state.Placements;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.CommittedEpoch;
-import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ToCoordinator.Knowledge;
 import io.tidemark.protocol.ToGateway;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a coordinator can tell gateways. It never changes, so any thread may use it. */
-record Announcement(CommittedEpoch epoch, List<Long> pinned, Catalog catalog, Placement placement) {
+record Announcement(
+    CommittedEpoch epoch, List<Long> pinned, Catalog catalog, Placements placements) {
   static Announcement of(ClusterState state) {
     History history = state.history();
     return new Announcement(
         history.latest(),
         history.pinnedEpochs(),
         history.catalogOf(history.latest()),
-        state.placement());
+        state.placements());
   }
 
   /** Returns what a gateway lacks, or null if that is nothing. */
   ToGateway.@Nullable Update updateFor(Knowledge knowledge) {
-    boolean placementIsNews = knowledge.placementVersion() < placement.version();
+    boolean placementIsNews = knowledge.placementVersion() < placements.latest().version();
     if (epoch.epoch() == 0 || (knowledge.epoch() >= epoch.epoch() && !placementIsNews)) {
       return null;
     }
@@ -31,6 +32,6 @@ record Announcement(CommittedEpoch epoch, List<Long> pinned, Catalog catalog, Pl
         epoch,
         pinned,
         knowledge.catalogVersion() == catalog.version() ? null : catalog,
-        placementIsNews ? placement : null);
+        placements.since(knowledge.placementVersion()));
   }
 }

@@ -194,7 +194,10 @@ public final class Coordinator {
   }
 
   private void inform(NodeId worker) {
-    network.send(worker, Channel.WORKER, new ToWorker.Assign(state.placement()));
+    network.send(
+        worker,
+        Channel.WORKER,
+        new ToWorker.Assign(state.placements().since(workers.status(worker).placementVersion())));
     network.send(worker, Channel.WORKER, state.history().notice(state.placement().generation()));
   }
 

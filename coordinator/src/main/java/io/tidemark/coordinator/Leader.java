@@ -15,6 +15,7 @@ import io.tidemark.coordinator.state.History;
 import io.tidemark.coordinator.state.LogRecord;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.PlacementChange;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Codec;
@@ -46,7 +47,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private static final long CHECK_NANOS = Duration.ofMillis(50).toNanos();
   private static final long GROW_NANOS = Duration.ofMillis(300).toNanos();
 
-  /** A handover costs a rollback, so it waits for the cluster to have been calm for this long. */
+  /**
+   * A handover restarts the copying of shards, so it waits for the cluster to have been calm for
+   * this long.
+   */
   private static final long CALM_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Platform platform;
@@ -72,6 +76,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private long checkedNanos;
   private long grownNanos;
   private @Nullable String loggedObstacle;
+  private String handoverReason = "";
 
   Leader(
       Platform platform,
@@ -148,6 +153,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     }
     if (driver != null && !isPlacing()) {
       driver.step();
+      if (driver.hasWoundDown()) {
+        recover(handoverReason);
+      }
     }
   }
 
@@ -213,10 +221,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       Placement adjusted = supervisor.adjust(placement, proposed.epoch(), grow);
       if (adjusted != null) {
         propose(adjusted);
-      } else if (grow && clock.nanos() - placedNanos > CALM_NANOS) {
+      } else if (grow && !driver.isWindingDown() && clock.nanos() - placedNanos > CALM_NANOS) {
         supervisor
             .wantsHandover(placement, clock.nanos() - generationNanos)
-            .ifPresent(this::recover);
+            .ifPresent(this::handOver);
       }
     }
     String obstacle = obstacle();
@@ -244,6 +252,12 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     return true;
   }
 
+  /** Starts the next generation at a barrier. */
+  private void handOver(String reason) {
+    handoverReason = reason;
+    requireNonNull(driver).windDown();
+  }
+
   private void recover(String reason) {
     driver = null;
     Placement next = supervisor.recover(state.placement(), proposed);
@@ -260,7 +274,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   private void propose(Placement placement) {
     proposedPlacement = placement.version();
-    append(new LogRecord.Place(placement, author));
+    append(new LogRecord.Place(PlacementChange.between(state.placement(), placement), author));
   }
 
   private void expirePins() {

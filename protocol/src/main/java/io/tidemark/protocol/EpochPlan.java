@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record EpochPlan(
     Stamp stamp, @Nullable Catalog catalog, int eventBudget, List<Feed> feeds, List<Load> loads) {
+  /** Returns this plan for an epoch that will never close, so that readers stay where they are. */
+  public EpochPlan withoutEvents() {
+    return new EpochPlan(stamp, catalog, 0, feeds, loads);
+  }
+
   /**
    * One source. Each member reads its share of the partitions.
    *

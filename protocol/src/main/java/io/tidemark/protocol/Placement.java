@@ -5,6 +5,7 @@ import io.tidemark.types.Stamp;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Who does what, as the commit log has it.
@@ -45,6 +46,13 @@ public record Placement(
     return head.generation() >= generation
         ? head.epoch()
         : Math.min(head.epoch(), lineage.endOf(head.generation()));
+  }
+
+  /** Returns the addresses that an earlier placement lacks. */
+  public SortedMap<NodeId, String> addressesSince(Placement old) {
+    SortedMap<NodeId, String> news = new TreeMap<>(addresses);
+    news.entrySet().removeIf(entry -> entry.getValue().equals(old.addresses.get(entry.getKey())));
+    return news;
   }
 
   public List<NodeId> memberNodes() {

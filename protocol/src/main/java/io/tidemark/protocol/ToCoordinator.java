@@ -28,6 +28,7 @@ public sealed interface ToCoordinator {
       long sequence,
       String address,
       String machine,
+      String zone,
       @Nullable String fault,
       Strain strain,
       boolean cold,

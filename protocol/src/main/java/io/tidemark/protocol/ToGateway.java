@@ -17,7 +17,7 @@ public sealed interface ToGateway {
       CommittedEpoch epoch,
       List<Long> pinned,
       @Nullable Catalog catalog,
-      @Nullable Placement placement)
+      List<PlacementChange> placement)
       implements ToGateway {}
 
   /** Answers {@link ToCoordinator.Confirm}, with an update if the gateway is behind. */

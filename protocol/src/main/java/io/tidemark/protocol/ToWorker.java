@@ -3,6 +3,7 @@ package io.tidemark.protocol;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
+import java.util.List;
 import java.util.SortedSet;
 
 /** Messages from the leading coordinator to workers. */
@@ -11,8 +12,8 @@ public sealed interface ToWorker {
   /** Gives a worker whose code is cold a plan, with its catalog, to warm up on. */
   record Rehearse(EpochPlan plan) implements ToWorker {}
 
-  /** A placement that is in the log. */
-  record Assign(Placement placement) implements ToWorker {}
+  /** Changes of the placement that are in the log. */
+  record Assign(List<PlacementChange> changes) implements ToWorker {}
 
   /**
    * Ends the open epoch, unless this is a generation's first barrier, and opens the next.

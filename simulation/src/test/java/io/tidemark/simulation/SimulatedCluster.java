@@ -45,6 +45,7 @@ final class SimulatedCluster {
               coordinators,
               Set.of(),
               name.name(),
+              "",
               2,
               1 << 28,
               SHARDS,

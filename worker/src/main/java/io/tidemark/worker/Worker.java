@@ -6,6 +6,7 @@ import io.tidemark.connectors.Connectors;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;
@@ -86,7 +87,12 @@ public final class Worker {
    * @param address where other nodes reach it
    */
   public record Settings(
-      List<NodeId> coordinators, String address, String machine, int lanes, long storeBytes) {}
+      List<NodeId> coordinators,
+      String address,
+      String machine,
+      String zone,
+      int lanes,
+      long storeBytes) {}
 
   private Worker(Platform platform, Settings settings, Connectors connectors) {
     this.platform = platform;
@@ -184,7 +190,7 @@ public final class Worker {
 
   private void receive(ToWorker message) {
     switch (message) {
-      case ToWorker.Assign(Placement next) -> place(next);
+      case ToWorker.Assign(var changes) -> place(PlacementChange.apply(placement, changes));
       case ToWorker.Rehearse(EpochPlan plan) -> rehearse(plan);
       case ToWorker.Barrier barrier -> {
         warm = true;
@@ -212,8 +218,8 @@ public final class Worker {
       return;
     }
     boolean newGeneration = next.generation() > placement.generation();
+    next.addressesSince(placement).forEach(network::introduce);
     placement = next;
-    next.addresses().forEach(network::introduce);
     if (!newGeneration) {
       inGeneration(current -> current.place(next));
       return;
@@ -296,6 +302,7 @@ public final class Worker {
             ++sequence,
             settings.address(),
             settings.machine(),
+            settings.zone(),
             fault,
             strain(),
             !warm,

@@ -57,6 +57,8 @@ public final class EpochDriver {
   private long timeMicros;
   private long proposedNanos;
   private long resentNanos;
+  private boolean windingDown;
+  private boolean lastClosed;
 
   /** Where the driver's records go. */
   public interface Commits {
@@ -112,6 +114,23 @@ public final class EpochDriver {
     return proposed.stamp();
   }
 
+  /**
+   * Makes the open epoch the generation's last. The next generation then starts where the readers
+   * and shards stand, and nothing rolls back.
+   */
+  public void windDown() {
+    windingDown = true;
+  }
+
+  public boolean isWindingDown() {
+    return windingDown;
+  }
+
+  /** Returns whether the commit of the last epoch is in the log. */
+  public boolean hasWoundDown() {
+    return lastClosed && epochs.size() == 1 && state.history().latest().epoch() == proposed.epoch();
+  }
+
   public void restartDeadline() {
     proposedNanos = clock.nanos();
   }
@@ -163,6 +182,9 @@ public final class EpochDriver {
   private boolean isTimeToClose(Epoch open) {
     long inFlight = open.number() - 1 - state.history().latest().epoch();
     long ageNanos = clock.nanos() - open.openedNanos;
+    if (lastClosed) {
+      return false;
+    }
     if (ageNanos >= INTERVAL_NANOS) {
       return inFlight < MAX_IN_FLIGHT;
     }
@@ -187,7 +209,10 @@ public final class EpochDriver {
     }
     long number = (closing == null ? proposed.epoch() : closing.number()) + 1;
     EpochPlanner.Planned planned = planner.plan(new Stamp(generation, number));
-    ToWorker.Barrier barrier = new ToWorker.Barrier(timeMicros, planned.plan());
+    lastClosed = windingDown;
+    ToWorker.Barrier barrier =
+        new ToWorker.Barrier(
+            timeMicros, lastClosed ? planned.plan().withoutEvents() : planned.plan());
     epochs.add(new Epoch(planned, barrier, clock.nanos()));
     state.placement().memberNodes().forEach(node -> network.send(node, Channel.WORKER, barrier));
     inviteToRehearse(planned);

@@ -33,11 +33,6 @@ import org.jspecify.annotations.Nullable;
  * its disk holds, so an empty or old disk is never promoted or counted.
  */
 public final class Supervisor {
-  /** How long the copies of a failed node wait for it before they are rebuilt elsewhere. */
-  private static final Duration REBUILD_AFTER = Duration.ofSeconds(20);
-
-  /** The same while commits wait for those copies. */
-  private static final Duration URGENT_REBUILD_AFTER = Duration.ofSeconds(3);
 
   /** After a restart of the cluster, a short wait for slow starters saves catching them up. */
   private static final Duration START_GRACE = Duration.ofSeconds(5);
@@ -52,10 +47,13 @@ public final class Supervisor {
   private final Formation formation;
   private final Probation probation;
   private final Balance balance;
+  private final Rehoming rehoming;
   private final long startedNanos;
-  private final Map<NodeId, Long> downSinceNanos = new HashMap<>();
+
   private final Map<NodeId, Long> relied = new HashMap<>();
   private @Nullable String obstacle;
+  private List<Object> rightLeadersFor = List.of();
+  private CopyIndex index = new CopyIndex(Placement.NONE);
 
   /** The shape of a new cluster, and how many workers it waits for. */
   public record Formation(int shards, int workers) {}
@@ -66,6 +64,7 @@ public final class Supervisor {
     this.formation = formation;
     this.probation = new Probation(clock);
     this.balance = new Balance(workers, placement);
+    this.rehoming = new Rehoming(clock, workers, balance);
     this.startedNanos = clock.nanos();
   }
 
@@ -79,14 +78,15 @@ public final class Supervisor {
    * node that restarted and so lost deltas that are not committed yet.
    */
   public Optional<NodeId> failedNode(Placement placement) {
-    SortedSet<NodeId> inSync = inSyncNodes(placement);
+    Set<NodeId> inSync = index(placement).inSync().keySet();
+    Set<NodeId> members = new HashSet<>(placement.memberNodes());
     relied.keySet().retainAll(inSync);
     placement.members().forEach(member -> relied.put(member.node(), member.incarnation()));
     return inSync.stream()
         .filter(node ->
             workers.isUp(node)
                 ? relied.computeIfAbsent(node, this::incarnation) != incarnation(node)
-                : placement.memberNodes().contains(node))
+                : members.contains(node))
         .findFirst();
   }
 
@@ -141,14 +141,35 @@ public final class Supervisor {
     if (isCatchingUp(placement) && generationNanos < CATCH_UP_GRACE.toNanos()) {
       return Optional.empty();
     }
-    List<NodeId> leaders = placement.shards().stream().map(ShardPlacement::leader).toList();
     return balance
         .restore(placement, generationNanos)
         .map(node -> node + " has room for more")
         .or(() ->
-            chooseLeaders(placement.shards()).equals(leaders)
+            leadersAreRight(placement)
                 ? Optional.empty()
                 : Optional.of("shards change their leaders"));
+  }
+
+  /** The search is repeated only when something that it depends on has changed. */
+  private boolean leadersAreRight(Placement placement) {
+    List<Object> inputs =
+        List.of(
+            placement.version(),
+            workers.up().stream()
+                .map(node ->
+                    List.of(
+                        node,
+                        balance.weight(node),
+                        isOnProbation(node),
+                        workers.status(node).cold()))
+                .toList());
+    if (!inputs.equals(rightLeadersFor)
+        && !chooseLeaders(placement.shards())
+            .equals(placement.shards().stream().map(ShardPlacement::leader).toList())) {
+      return false;
+    }
+    rightLeadersFor = inputs;
+    return true;
   }
 
   /**
@@ -160,30 +181,37 @@ public final class Supervisor {
    */
   public @Nullable Placement adjust(Placement old, long committedEpoch, boolean grow) {
     Function<NodeId, BitSet> holdings = workers.holdings(old, committedEpoch);
-    List<List<NodeId>> homes =
-        grow ? rehome(old) : old.shards().stream().map(ShardPlacement::homes).toList();
-    List<ShardPlacement> shards = new ArrayList<>();
-    for (int i = 0; i < old.shards().size(); i++) {
-      int shard = i;
-      ShardPlacement copies = old.shards().get(shard);
-      List<NodeId> valid =
-          (grow ? copies.holders() : copies.inSync())
-              .stream()
-                  .filter(node ->
-                      node.equals(copies.leader())
-                          || (workers.isUp(node)
-                              && (committedEpoch == 0 || holdings.apply(node).get(shard))))
-                  .toList();
-      List<NodeId> inSync = new ArrayList<>(trusted(valid, old.minCopies()));
-      if (!inSync.contains(copies.leader())) {
-        inSync.add(copies.leader());
-      }
-      if (inSync.containsAll(homes.get(shard)) && homes.get(shard).size() >= old.minCopies()) {
-        inSync.removeIf(node -> !homes.get(shard).contains(node) && !node.equals(copies.leader()));
-      }
-      shards.add(new ShardPlacement(copies.leader(), homes.get(shard), inSync));
+    CopyIndex copies = index(old);
+    List<List<NodeId>> homes = grow ? rehoming.homes(old, copies) : copies.homes();
+    BitSet doubtful = new BitSet();
+    if (!homes.equals(copies.homes())) {
+      doubtful.set(0, homes.size());
+    } else if (grow) {
+      doubtful.or(copies.unsettled());
     }
-    SortedMap<NodeId, String> addresses = addresses(old);
+    copies
+        .inSync()
+        .forEach((node, expected) -> {
+          BitSet lacking = (BitSet) expected.clone();
+          if (workers.isUp(node) && !isOnProbation(node)) {
+            lacking.andNot(holdings.apply(node));
+          }
+          doubtful.or(lacking);
+        });
+    List<ShardPlacement> shards = new ArrayList<>(old.shards());
+    doubtful.stream()
+        .forEach(shard ->
+            shards.set(
+                shard,
+                adjust(
+                    shards.get(shard),
+                    homes.get(shard),
+                    old.minCopies(),
+                    grow,
+                    node ->
+                        workers.isUp(node)
+                            && (committedEpoch == 0 || holdings.apply(node).get(shard)))));
+    SortedMap<NodeId, String> addresses = grow ? addresses(old) : old.addresses();
     if (shards.equals(old.shards()) && addresses.equals(old.addresses())) {
       return null;
     }
@@ -205,6 +233,32 @@ public final class Supervisor {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
+  private ShardPlacement adjust(
+      ShardPlacement copies,
+      List<NodeId> homes,
+      int minCopies,
+      boolean grow,
+      Predicate<NodeId> holds) {
+    List<NodeId> valid =
+        (grow ? copies.holders() : copies.inSync())
+            .stream().filter(node -> node.equals(copies.leader()) || holds.test(node)).toList();
+    List<NodeId> inSync = new ArrayList<>(trusted(valid, minCopies));
+    if (!inSync.contains(copies.leader())) {
+      inSync.add(copies.leader());
+    }
+    if (inSync.containsAll(homes) && homes.size() >= minCopies) {
+      inSync.removeIf(node -> !homes.contains(node) && !node.equals(copies.leader()));
+    }
+    return new ShardPlacement(copies.leader(), homes, inSync);
+  }
+
+  private CopyIndex index(Placement placement) {
+    if (index.version() != placement.version()) {
+      index = new CopyIndex(placement);
+    }
+    return index;
+  }
+
   private boolean isCatchingUp(Placement placement) {
     long recentMillis = clock.wallMillis() - TRAILING.toMillis();
     return placement.memberNodes().stream()
@@ -223,11 +277,7 @@ public final class Supervisor {
       return null;
     }
     List<ShardPlacement> shards =
-        Homes.spread(
-                Collections.nCopies(formation.shards(), List.of()),
-                machines(up),
-                balance::copyWeight)
-            .stream()
+        rehoming.spread(Collections.nCopies(formation.shards(), List.of()), up).stream()
             .map(homes -> new ShardPlacement(homes.getFirst(), homes, homes))
             .toList();
     return nextGeneration(Placement.NONE, Stamp.ORIGIN, shards);
@@ -284,35 +334,6 @@ public final class Supervisor {
         balance::cost);
   }
 
-  private List<List<NodeId>> rehome(Placement placement) {
-    boolean blocked =
-        placement.shards().stream()
-            .anyMatch(shard -> shard.inSync().size() < placement.minCopies());
-    long patienceNanos = (blocked ? URGENT_REBUILD_AFTER : REBUILD_AFTER).toNanos();
-    List<NodeId> usable = new ArrayList<>(workers.up());
-    downSinceNanos.keySet().removeIf(workers::isUp);
-    Set<NodeId> used =
-        placement.shards().stream()
-            .flatMap(shard -> shard.homes().stream())
-            .collect(Collectors.toCollection(TreeSet::new));
-    List<NodeId> awaited = new ArrayList<>();
-    for (NodeId node : used) {
-      if (!workers.isUp(node)
-          && clock.nanos() - downSinceNanos.computeIfAbsent(node, _ -> clock.nanos())
-              < patienceNanos) {
-        awaited.add(node);
-      }
-    }
-    List<List<NodeId>> current = placement.shards().stream().map(ShardPlacement::homes).toList();
-    boolean nowhereElse =
-        usable.size() < ShardPlacement.COPIES
-            && used.containsAll(usable)
-            && used.size() <= ShardPlacement.COPIES;
-    return !awaited.isEmpty() || nowhereElse
-        ? current
-        : Homes.spread(current, machines(usable), balance::copyWeight);
-  }
-
   /** Leaves out nodes on probation, unless a commit could not do without them. */
   private List<NodeId> trusted(List<NodeId> valid, int minCopies) {
     List<NodeId> trusted = valid.stream().filter(node -> !isOnProbation(node)).toList();
@@ -327,12 +348,6 @@ public final class Supervisor {
   private static List<NodeId> prefer(List<NodeId> nodes, Predicate<NodeId> wish) {
     List<NodeId> preferred = nodes.stream().filter(wish).toList();
     return preferred.isEmpty() ? nodes : preferred;
-  }
-
-  private SortedMap<NodeId, String> machines(List<NodeId> nodes) {
-    SortedMap<NodeId, String> machines = new TreeMap<>();
-    nodes.forEach(node -> machines.put(node, workers.status(node).machine()));
-    return machines;
   }
 
   private SortedMap<NodeId, String> addresses(Placement old) {

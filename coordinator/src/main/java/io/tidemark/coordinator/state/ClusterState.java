@@ -9,6 +9,7 @@ import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.Receipts;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.ToGateway;
@@ -36,7 +37,8 @@ public final class ClusterState {
   private final SortedMap<RelationId, String> stoppedSources;
   private final SortedMap<RelationId, LogRecord.Submitted> builds;
   private final SortedMap<NodeId, SortedMap<Long, Receipts>> receipts;
-  private LogRecord.Place placed;
+  private Placements placements;
+  private long placementAuthor;
 
   /** A snapshot of the log. */
   record Image(
@@ -57,7 +59,8 @@ public final class ClusterState {
               .formatted(image.formatVersion()));
     }
     history = new History(image.history());
-    placed = image.placed();
+    placements = new Placements(image.placed().change());
+    placementAuthor = image.placed().author();
     stoppedSources = image.stoppedSources();
     builds = image.builds();
     receipts = image.receipts();
@@ -68,7 +71,7 @@ public final class ClusterState {
         new Image(
             FORMAT_VERSION,
             History.Image.EMPTY,
-            new LogRecord.Place(Placement.NONE, 0),
+            new LogRecord.Place(PlacementChange.between(Placement.NONE, Placement.NONE), 0),
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>()));
@@ -80,7 +83,13 @@ public final class ClusterState {
 
   public byte[] snapshot() {
     return Codec.encode(
-        new Image(FORMAT_VERSION, history.image(), placed, stoppedSources, builds, receipts));
+        new Image(
+            FORMAT_VERSION,
+            history.image(),
+            new LogRecord.Place(placements.whole(), placementAuthor),
+            stoppedSources,
+            builds,
+            receipts));
   }
 
   public History history() {
@@ -88,12 +97,16 @@ public final class ClusterState {
   }
 
   public Placement placement() {
-    return placed.placement();
+    return placements.latest();
+  }
+
+  public Placements placements() {
+    return placements;
   }
 
   /** Returns the {@code author} of the current placement. */
   public long placementAuthor() {
-    return placed.author();
+    return placementAuthor;
   }
 
   public @Nullable String whyStopped(RelationId source) {
@@ -116,16 +129,7 @@ public final class ClusterState {
           history.commit(commit);
         }
       }
-      case LogRecord.Place place -> {
-        Placement next = place.placement();
-        boolean fits =
-            next.generation() == placement().generation()
-                ? place.author() == placed.author()
-                : next.base().equals(history.latest().stamp());
-        if (fits && next.version() == placement().version() + 1) {
-          placed = place;
-        }
-      }
+      case LogRecord.Place place -> place(place);
       case LogRecord.Submitted request -> {
         if (receiptsOf(request.gateway(), request.id()).isNew(request.id())) {
           replies.add(settle(request, run(request, replies)));
@@ -137,6 +141,21 @@ public final class ClusterState {
       case LogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
     }
     return replies;
+  }
+
+  private void place(LogRecord.Place place) {
+    if (place.change().fromVersion() != placement().version()) {
+      return;
+    }
+    Placements next = placements.then(place.change());
+    boolean fits =
+        next.latest().generation() == placement().generation()
+            ? place.author() == placementAuthor
+            : next.latest().base().equals(history.latest().stamp());
+    if (fits) {
+      placements = next;
+      placementAuthor = place.author();
+    }
   }
 
   private Outcome run(LogRecord.Submitted request, List<Reply> replies) {
@@ -155,7 +174,7 @@ public final class ClusterState {
             done(history.release(epoch) ? history.latest().epoch() + 1 : 0L);
         case Command.FindPinned(long epoch) -> {
           CommittedEpoch found = history.pinned(epoch);
-          yield done(new ToGateway.Update(found, List.of(), history.catalogOf(found), null));
+          yield done(new ToGateway.Update(found, List.of(), history.catalogOf(found), List.of()));
         }
         case Command.Report _ -> throw new InvariantViolation("a report was logged");
       };

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Outcome;
-import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -30,13 +30,13 @@ public sealed interface LogRecord {
       implements LogRecord {}
 
   /**
-   * Replaces the placement, if it has the next version. With a new generation this is a recovery,
-   * and is ignored unless its base is the latest commit.
+   * Changes the placement, if it starts from the present version. With a new generation this is a
+   * recovery, and is ignored unless its base is the latest commit.
    *
    * @param author tells the leader that wrote it from any other, since only it may drive the
    *     generation
    */
-  record Place(Placement placement, long author) implements LogRecord {}
+  record Place(PlacementChange change, long author) implements LogRecord {}
 
   /** A gateway's command. */
   record Submitted(NodeId gateway, RequestId id, Command command) implements LogRecord {}

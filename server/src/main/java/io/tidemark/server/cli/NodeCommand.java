@@ -96,6 +96,11 @@ final class NodeCommand implements Callable<Integer> {
   @Nullable String machine;
 
   @Option(
+      names = "--zone",
+      description = "Copies of a shard go in different zones. Default: one zone for all.")
+  String zone = "";
+
+  @Option(
       names = "--lanes",
       paramLabel = "N",
       converter = Positive.class,
@@ -165,6 +170,7 @@ final class NodeCommand implements Callable<Integer> {
         addresses,
         lostCoordinators,
         Objects.requireNonNullElse(machine, name),
+        zone,
         lanes,
         memoryBytes,
         shards,

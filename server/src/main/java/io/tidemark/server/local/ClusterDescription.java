@@ -76,6 +76,7 @@ public record ClusterDescription(
         Set.of(),
         // Each node stands for a machine, so that the copies of a shard go to different nodes.
         name.name(),
+        "",
         Math.ceilDiv(Runtime.getRuntime().availableProcessors(), nodes),
         memoryBytes,
         shards,

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostCoordinators those that the operator says are gone for good, with all that only they
  *     held
  * @param machine copies of a shard go on different machines where there are enough
+ * @param zone and in different zones
  * @param lanes how many threads run the dataflow
  * @param shards how many shards a new cluster gets
  * @param workers how many workers a new cluster waits for
@@ -34,6 +35,7 @@ public record NodeConfig(
     SortedMap<NodeId, String> coordinators,
     Set<NodeId> lostCoordinators,
     String machine,
+    String zone,
     int lanes,
     long memoryBytes,
     int shards,

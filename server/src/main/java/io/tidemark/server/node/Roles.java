@@ -41,7 +41,12 @@ public final class Roles {
               config.memoryBytes() - Runtime.getRuntime().maxMemory() - JVM_BYTES);
       Worker.Settings settings =
           new Worker.Settings(
-              coordinators, config.advertise(), config.machine(), config.lanes(), storeBytes);
+              coordinators,
+              config.advertise(),
+              config.machine(),
+              config.zone(),
+              config.lanes(),
+              storeBytes);
       localShards = Worker.start(platform, settings, connectors)::snapshotInMemory;
     }
     return config.roles().contains(Role.GATEWAY)
