@@ -20,5 +20,9 @@
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-plan</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,7 @@
 package io.tidemark.client;
 
+import io.tidemark.plan.postgres.CatalogRows;
+import io.tidemark.plan.postgres.CatalogSchema;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SystemRelations;
@@ -88,6 +90,9 @@ final class EpochSnapshot implements Snapshot {
   public CompletableFuture<Batch> rows(Relation.Virtual table) {
     if (table.id().equals(SystemRelations.SOURCE_OFFSETS.id())) {
       return CompletableFuture.completedFuture(SystemRows.sourceOffsets(heard.epoch(), catalog()));
+    }
+    if (CatalogSchema.find(table.id()).isPresent()) {
+      return CompletableFuture.completedFuture(CatalogRows.of(table, catalog()));
     }
     return client.report().thenApply(report -> SystemRows.of(table, report));
   }

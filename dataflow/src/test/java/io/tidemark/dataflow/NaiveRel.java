@@ -133,6 +133,7 @@ record NaiveRel(Engine engine) {
         .forEach(values::add);
     return switch (call.function()) {
       case COUNT -> Integer.toString(values.size());
+      case COLLECT -> throw new IllegalArgumentException("views cannot collect");
       case MIN -> values.stream().min(order).orElse(null);
       case MAX -> values.stream().max(order).orElse(null);
       case SUM -> values.isEmpty() ? null : sum(call.type(), values);

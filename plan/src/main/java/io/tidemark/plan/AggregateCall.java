@@ -17,6 +17,11 @@ public record AggregateCall(
     COUNT,
     SUM,
     MIN,
-    MAX
+    MAX,
+    /**
+     * Gathers texts into an array, in queries only. Each argument is a key without spaces to sort
+     * by, and then, unless the element is NULL, a space and the element.
+     */
+    COLLECT
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.plan;
 
+import io.tidemark.plan.postgres.CatalogSchema;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -53,7 +54,8 @@ public record Catalog(
   public Optional<Relation> find(RelationId id) {
     return SkippedRows.viewOf(id)
         .<Relation>map(SkippedRows::of)
-        .or(() -> relations().filter(relation -> relation.id().equals(id)).findFirst());
+        .or(() -> relations().filter(relation -> relation.id().equals(id)).findFirst())
+        .or(() -> id.value() < FIRST_USER_ID ? CatalogSchema.find(id) : Optional.empty());
   }
 
   public Relation get(RelationId id) {

@@ -35,12 +35,17 @@ public final class Rels {
 
   /** Returns the same plan over other relations with the same columns. */
   public static Rel rescanned(Rel plan, UnaryOperator<RelationId> ids) {
-    List<Rel> inputs = plan.inputs().stream().map(input -> rescanned(input, ids)).toList();
+    return map(plan, ids, UnaryOperator.identity());
+  }
+
+  /** Returns the same plan with other relations, and other expressions in rows and conditions. */
+  public static Rel map(Rel plan, UnaryOperator<RelationId> ids, UnaryOperator<Expr> change) {
+    List<Rel> inputs = plan.inputs().stream().map(input -> map(input, ids, change)).toList();
     return switch (plan) {
       case Rel.Scan scan -> new Rel.Scan(ids.apply(scan.relation()), scan.types());
-      case Rel.Values values -> values;
-      case Rel.Filter filter -> new Rel.Filter(inputs.getFirst(), filter.condition());
-      case Rel.Project project -> new Rel.Project(inputs.getFirst(), project.expressions());
+      case Rel.Values(var rows, var types) -> new Rel.Values(rows.stream().map(row -> Expr.map(row, change)).toList(), types);
+ case Rel.Filter filter -> new Rel.Filter(inputs.getFirst(), change.apply(filter.condition()));
+      case Rel.Project project -> new Rel.Project(inputs.getFirst(), Expr.map(project.expressions(), change));
       case Rel.Union _ -> new Rel.Union(inputs);
       case Rel.Aggregate group -> new Rel.Aggregate(inputs.getFirst(), group.keys(), group.calls());
       case Rel.Join join ->
@@ -50,8 +55,7 @@ public final class Rels {
               inputs.getLast(),
               join.leftKeys(),
               join.rightKeys(),
-              join.nullsMatch(),
-              join.condition());
+              join.nullsMatch(), join.condition() == null ? null : change.apply(join.condition()));
       case Rel.TopN top ->
           new Rel.TopN(
               inputs.getFirst(),

@@ -139,4 +139,7 @@ public sealed interface Statement {
 
   /** DISCARD ALL. */
   record DiscardAll() implements Statement {}
+
+  /** Gives up what no session can have, as pools do with {@code UNLISTEN *}. */
+  record Nothing(String tag) implements Statement {}
 }

@@ -27,6 +27,7 @@ public final class Accumulators {
       case SUM -> call.distinct() ? new DistinctSum(type, retractable) : sum(type, retractable);
       case MIN -> extreme(type, false, retractable);
       case MAX -> extreme(type, true, retractable);
+      case COLLECT -> new Collect(call.distinct());
     };
   }
 

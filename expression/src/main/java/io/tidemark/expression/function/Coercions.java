@@ -1,5 +1,7 @@
 package io.tidemark.expression.function;
 
+import static java.util.function.Predicate.not;
+import io.tidemark.types.CatalogType;
 import io.tidemark.expression.CastContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.SqlException;
@@ -74,6 +76,11 @@ public final class Coercions {
     }
     if (common.kind() == Kind.UNKNOWN) {
       return SqlType.TEXT;
+    }
+    if (CatalogType.occursIn(common)) {
+      return types.stream().filter(not(SqlType.UNKNOWN::equals)).allMatch(common::equals)
+          ? common
+          : unconstrained(common);
     }
     return types.stream().allMatch(common::equals) ? common : unconstrained(common);
   }

@@ -26,7 +26,7 @@ public final class Library {
           make_time make_timestamp make_timestamptz nextval overlay pg_sleep quote_ident quote_literal random
           regexp_match regexp_matches regexp_replace regexp_split_to_array row_to_json string_agg
           string_to_array timeofday to_char to_date to_json to_jsonb to_number unnest width_bucket
-          ~ ~* !~ !~* @> <@ && -> ->>\
+          @> <@ && -> ->>\
           """
               .split("\\s+"));
 
@@ -45,6 +45,8 @@ public final class Library {
     TextFunctions.register(REGISTRY);
     Concatenation.register(REGISTRY);
     Like.register(REGISTRY);
+    RegularExpressions.register(REGISTRY);
+    CatalogFunctions.register(REGISTRY);
   }
 
   private Library() {}

@@ -58,6 +58,7 @@ public final class Executions {
           new Showing(session.variables().current().get(Setting.named(show.name())));
       case Statement.Deallocate(var name) -> deallocate(session, name);
       case Statement.DiscardAll _ -> discardAll(session);
+      case Statement.Nothing(var tag) -> Execution.done(tag);
     };
   }
 
@@ -79,7 +80,7 @@ public final class Executions {
     return Execution.done("ROLLBACK");
   }
 
-  private static Execution set(Session session, Statement.SetVariable set) {
+  static Execution set(Session session, Statement.SetVariable set) {
     Variables variables = session.variables();
     OptionalLong readEpoch = variables.current().readEpoch();
     if (set.value() == null && set.name().equals("all")) {

@@ -47,7 +47,7 @@ final class Privileges {
       case Statement.CopyOut _, Statement.Explain _ -> true;
       case Statement.Begin _, Statement.Commit _, Statement.Rollback _ -> true;
       case Statement.SetVariable _, Statement.Show _ -> true;
-      case Statement.Deallocate _, Statement.DiscardAll _ -> true;
+      case Statement.Deallocate _, Statement.DiscardAll _, Statement.Nothing _ -> true;
     };
   }
 
@@ -56,7 +56,7 @@ final class Privileges {
       // The pin may be somebody else's.
       case RELEASE_EPOCH -> false;
       case PIN_EPOCH, WAIT_FOR_OFFSET -> true;
-      case CURRENT_SETTING, CURRENT_DATABASE, CURRENT_SCHEMA, CURRENT_USER, VERSION -> true;
+      case CURRENT_SETTING, SET_CONFIG, CURRENT_USER, VERSION -> true;
     };
   }
 }

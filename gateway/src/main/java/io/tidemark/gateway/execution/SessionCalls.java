@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.plan.Statement;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Cluster;
@@ -71,9 +72,12 @@ final class SessionCalls {
       case WAIT_FOR_OFFSET ->
           Pending.afterCancellable(waitForOffset(arguments), _ -> withResult.apply(true));
       case CURRENT_SETTING -> withResult.apply(setting(Setting.named(text(arguments[0]))));
-      case CURRENT_DATABASE -> withResult.apply(Session.DATABASE);
       case CURRENT_USER -> withResult.apply(session.user());
-      case CURRENT_SCHEMA -> withResult.apply(setting(Setting.SEARCH_PATH));
+      case SET_CONFIG -> {
+        String name = text(arguments[0]);
+        Executions.set(session, new Statement.SetVariable(name, text(arguments[1]), number(arguments[2]) != 0));
+        yield withResult.apply(setting(Setting.named(name)));
+      }
       case VERSION -> withResult.apply("PostgreSQL " + setting(Setting.SERVER_VERSION));
     };
   }

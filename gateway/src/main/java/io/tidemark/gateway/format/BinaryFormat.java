@@ -1,5 +1,6 @@
 package io.tidemark.gateway.format;
 
+import io.tidemark.types.WireType;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;

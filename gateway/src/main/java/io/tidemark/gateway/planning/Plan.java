@@ -80,7 +80,7 @@ public record Plan(
       case Statement.CopyIn _, Statement.CopyOut _, Statement.Explain _ -> false;
       case Statement.Begin _, Statement.Commit _, Statement.Rollback _ -> true;
       case Statement.SetVariable _, Statement.Show _ -> true;
-      case Statement.Deallocate _, Statement.DiscardAll _ -> true;
+      case Statement.Deallocate _, Statement.DiscardAll _, Statement.Nothing _ -> true;
     };
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.planning;
 
+import java.util.Set;
+import io.tidemark.plan.Rels;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -23,15 +25,14 @@ public record SessionCall(Kind kind, PreparedQuery arguments, SqlType resultType
     RELEASE_EPOCH,
     WAIT_FOR_OFFSET,
     CURRENT_SETTING,
-    CURRENT_DATABASE,
-    CURRENT_SCHEMA,
+    SET_CONFIG,
     CURRENT_USER,
     VERSION
   }
 
   /**
    * Takes the calls out of a SELECT without FROM, where each is made exactly once. Anywhere else
-   * they stay, and are refused when the query is prepared.
+   * it takes those that only read the session. The others stay, and are refused when the query is prepared.
    */
   static final class Extractor {
     private final Catalog catalog;
@@ -57,7 +58,20 @@ public record SessionCall(Kind kind, PreparedQuery arguments, SqlType resultType
                 new Rel.Project(input, replaceAll(expressions));
             case Rel other -> other;
           };
-      return new Statement.Query(rest, query.columns());
+      return new Statement.Query(Rels.map(rest, id -> id, this::replaceReading), query.columns());
+    }
+
+    private Expr replaceReading(Expr expression) {
+      return expression instanceof Expr.Call(var function, var arguments, var type)
+              && Set.of("current_setting", "current_user", "version").contains(function)
+              && arguments.stream().allMatch(Extractor::isConstant)
+          ? replaceCall(function, arguments, type)
+          : expression.mapChildren(this::replaceReading);
+    }
+
+    private static boolean isConstant(Expr expression) {
+      return !(expression instanceof Expr.ColumnRef)
+          && expression.children().stream().allMatch(Extractor::isConstant);
     }
 
     private List<Expr> replaceAll(List<Expr> expressions) {

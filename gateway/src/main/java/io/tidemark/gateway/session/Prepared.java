@@ -1,6 +1,6 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.gateway.format.WireType;
+import io.tidemark.types.WireType;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.types.Column;

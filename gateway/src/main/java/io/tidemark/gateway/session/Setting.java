@@ -14,14 +14,20 @@ public enum Setting {
   MAX_STALENESS("max_staleness", "0"),
   STATEMENT_TIMEOUT("statement_timeout", "0"),
   APPLICATION_NAME("application_name", ""),
+  BYTEA_OUTPUT("bytea_output", "hex"),
   CLIENT_ENCODING("client_encoding", "UTF8"),
   CLIENT_MIN_MESSAGES("client_min_messages", "notice"),
   DATE_STYLE("DateStyle", "ISO, MDY"),
   DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "repeatable read"),
   DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off"),
   EXTRA_FLOAT_DIGITS("extra_float_digits", "1"),
+  IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "0"),
+  IN_HOT_STANDBY("in_hot_standby", "off"),
   INTEGER_DATETIMES("integer_datetimes", "on"),
   INTERVAL_STYLE("IntervalStyle", "postgres"),
+  JIT("jit", "off"),
+  LOCK_TIMEOUT("lock_timeout", "0"),
+  MAX_IDENTIFIER_LENGTH("max_identifier_length", "63"),
   SEARCH_PATH("search_path", "public"),
   SERVER_ENCODING("server_encoding", "UTF8"),
   SERVER_VERSION("server_version", "15.0 (Tidemark)"),
@@ -38,7 +44,8 @@ public enum Setting {
           CLIENT_ENCODING,
           DATE_STYLE,
           DEFAULT_TRANSACTION_READ_ONLY,
-          INTEGER_DATETIMES,
+          IN_HOT_STANDBY,
+ INTEGER_DATETIMES,
           INTERVAL_STYLE,
           SERVER_ENCODING,
           SERVER_VERSION,
@@ -84,7 +91,8 @@ public enum Setting {
         require(value.matches("\\d{0,18}"), value);
         yield value;
       }
-      case MAX_STALENESS, STATEMENT_TIMEOUT -> {
+      // No statement ever waits for a lock.
+      case MAX_STALENESS, STATEMENT_TIMEOUT, LOCK_TIMEOUT -> {
         require(DURATION.matcher(value).matches(), value);
         yield value;
       }
@@ -93,7 +101,7 @@ public enum Setting {
         yield value.matches("(?i)on|true|yes|1") ? "on" : "off";
       }
       // Bytes pass unchanged for a client that declares no encoding.
-      case CLIENT_ENCODING -> only("utf-?8|unicode|sql_ascii", value);
+      case CLIENT_ENCODING -> only("'?(utf-?8|unicode|sql_ascii)'?", value);
       case DATE_STYLE -> only("iso(, *(mdy|us))?", value);
       case EXTRA_FLOAT_DIGITS -> only("[123]", value);
       case SEARCH_PATH -> only("(\"?(\\$user|pg_catalog)\"?, *)*public", value);

@@ -2,7 +2,7 @@ package io.tidemark.gateway.wire;
 
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.format.BinaryFormat;
-import io.tidemark.gateway.format.WireType;
+import io.tidemark.types.WireType;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.session.Planning;

@@ -5,7 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.gateway.format.BinaryFormat;
-import io.tidemark.gateway.format.WireType;
+import io.tidemark.types.WireType;
 import io.tidemark.gateway.session.Prepared;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.types.Batch;

@@ -80,6 +80,7 @@ session
   | 'show' (variable | timeZone | all='all' | 'transaction' 'isolation' level='level') # show
   | 'deallocate' 'prepare'? (name | 'all')                                    # deallocate
   | 'discard' 'all'                                                           # discard
+  | ('close' 'all' | 'unlisten' '*')                                          # releaseAll
   ;
 
 transactionWord: 'work' | 'transaction';
@@ -97,7 +98,7 @@ variable: name ('.' name)*;
 
 // Queries
 
-query: ('with' commonTable (',' commonTable)*)? setExpression orderBy? (limit offset? | offset limit?)?;
+query: ('with' recursive='recursive'? commonTable (',' commonTable)*)? setExpression orderBy? (limit offset? | offset limit?)?;
 
 commonTable: name nameList? 'as' ('not'? 'materialized')? '(' query ')';
 
@@ -194,11 +195,12 @@ primary
   | 'interval' STRING intervalUnit?                                           # intervalLiteral
   | typeName STRING                                                           # typedLiteral
   | '(' query ')'                                                             # scalarSubquery
-  | '(' expressions ')'                                                       # parenthesized
+  | '(' expressions ')' ('.' field=label)?                                    # parenthesized
   | 'exists' '(' query ')'                                                    # exists
   | 'case' operand=expression? when+ ('else' otherwise=expression)? 'end'     # case
   | 'cast' '(' expression 'as' type ')'                                       # castCall
   | 'array' '[' expressions? ']'                                              # array
+  | 'array' '(' query ')'                                                     # arraySubquery
   | 'extract' '(' (name | STRING) 'from' expression ')'                       # extract
   | 'position' '(' value 'in' value ')'                                       # position
   | 'substring' '(' text=expression
@@ -250,6 +252,7 @@ bareLabel
   | 'level' | 'local' | 'materialized' | 'next' | 'nulls' | 'numeric' | 'partition' | 'pause'
   | 'pg_catalog' | 'position' | 'prepare' | 'program' | 'quote' | 'read' | 'repeatable' | 'replace'
   | 'reset' | 'restrict' | 'resume' | 'role' | 'rollback' | 'row' | 'rows' | 'serializable' | 'session'
+  | 'close' | 'recursive' | 'unlisten'
   | 'set' | 'show' | 'source' | 'start' | 'stdin' | 'stdout' | 'substring' | 'time' | 'timestamp'
   | 'transaction' | 'trim' | 'uncommitted' | 'unknown' | 'update' | 'values' | 'varchar' | 'view'
   | 'work' | 'write' | 'zone'

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.sql.bind.catalog.CatalogTerms;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
@@ -31,6 +32,7 @@ public final class Binding {
   private final ColumnIds ids = new ColumnIds();
   private final Subqueries subqueries = new Subqueries(ids);
   private final Typing typing;
+  private final CatalogTerms catalogTerms;
   private final Map<QueryContext, String> subqueryNames = new HashMap<>();
   private long expressionNodes;
   private int tables;
@@ -50,6 +52,7 @@ public final class Binding {
     this.readsSources = statement instanceof DefinitionContext;
     this.inputs = new Inputs(earlier);
     this.typing = new Typing(parameters);
+    this.catalogTerms = new CatalogTerms(this, catalog, statement);
   }
 
   public Catalog catalog() {
@@ -77,10 +80,15 @@ public final class Binding {
     return typing;
   }
 
+  public CatalogTerms catalogTerms() {
+    return catalogTerms;
+  }
+
   public Relation relation(QualifiedNameContext written) {
     String name = Names.relation(written);
     return catalog
         .find(name)
+        .or(() -> catalogTerms.relation(name))
         .orElseThrow(() ->
             name.startsWith("pg_") || name.startsWith("information_schema.")
                 ? SqlException.unsupported("the system catalog " + name)

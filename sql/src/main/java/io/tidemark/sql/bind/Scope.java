@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.plan.postgres.ClassEntry;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.grammar.SqlParser.CommonTableContext;
 import io.tidemark.types.SqlException;
@@ -54,7 +55,7 @@ public record Scope(
   public Namespace.Table table(List<String> parts) {
     boolean knownSchemas =
         parts.subList(0, parts.size() - 1).stream()
-            .allMatch(schema -> schema.equals("public") || schema.equals("tidemark"));
+            .allMatch(ClassEntry.SCHEMAS::containsKey);
     return findTable(parts.getLast())
         .filter(_ -> knownSchemas)
         .orElseThrow(() ->

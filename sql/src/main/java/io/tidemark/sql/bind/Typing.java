@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.types.CatalogType;
 import com.google.common.collect.Streams;
 import io.tidemark.expression.CastContext;
 import io.tidemark.expression.Functions;
@@ -110,6 +111,9 @@ public final class Typing {
   }
 
   private static SqlType withoutModifiers(SqlType type) {
+    if (CatalogType.occursIn(type)) {
+      return type;
+    }
     return type.element() == null
         ? SqlType.of(type.kind())
         : SqlType.arrayOf(withoutModifiers(type.element()));

@@ -1,5 +1,6 @@
 package io.tidemark.sql.syntax;
 
+import java.util.stream.Collectors;
 import io.tidemark.sql.grammar.SqlParser;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,8 +36,31 @@ final class Tokenizer {
       token.setStartIndex(lexer.start());
       token.setStopIndex(lexer.end() - 1);
       tokens.add(token);
+      unwrapOperator(tokens);
     } while (lexer.kind() != Lexer.Kind.END);
     return tokens;
+  }
+
+  /** Replaces {@code OPERATOR(pg_catalog.x)} with x, once the token after it has been added. */
+  private static void unwrapOperator(List<Token> tokens) {
+    int last = tokens.size() - 1;
+    int first = last - 6;
+    if (first < 0
+        || tokens.get(first).getType() != SqlParser.NAME
+        || !tokens.get(first).getText().equals("operator")) {
+      return;
+    }
+    List<Token> wrapped = tokens.subList(first, last);
+    String text = wrapped.stream().map(Token::getText).collect(Collectors.joining());
+    if (text.matches("operator\\(pg_catalog\\.\\p{Punct}+\\)")) {
+      CommonToken operator = new CommonToken(wrapped.get(4));
+      // In this form all operators have one precedence, but only a comparator can precede ANY.
+      if (!List.of("any", "some", "all").contains(tokens.get(last).getText())) {
+        operator.setType(SqlParser.OPERATOR);
+      }
+      wrapped.clear();
+      wrapped.add(operator);
+    }
   }
 
   private static int typeOf(Lexer.Kind kind, String text) {

@@ -44,7 +44,7 @@ final class UnsupportedSyntax {
   private static final List<Phrase> CLAUSES =
       phrases(
           """
-          with recursive, with ordinality, with ties, with no data, within group, lateral,
+          with ordinality, with ties, with no data, within group, lateral,
           tablesample, window, for update, for no key update, for share, for key share,
           on conflict, returning, overriding, current of, grouping sets, group by distinct,
           group by all, similar to, overlaps, placing, variadic, current_time, localtime,
@@ -59,7 +59,7 @@ final class UnsupportedSyntax {
           like any, like all, ilike any, ilike all, operator ( = OPERATOR(),
           [ [ = a multidimensional array, [ ? : = an array slice,
           [ : = an array slice, => = a named argument, := = a named argument,
-          ) . = selecting a field, . * = a whole-row reference, array ( = ARRAY(subquery),
+          . * = a whole-row reference,
           by ( ) = an empty grouping set, set ( = assigning to a list of columns,
           year to = an interval with fields, day to = an interval with fields,
           hour to = an interval with fields, minute to = an interval with fields,

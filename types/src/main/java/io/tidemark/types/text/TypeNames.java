@@ -1,5 +1,6 @@
 package io.tidemark.types.text;
 
+import io.tidemark.types.CatalogType;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.types.SqlType;
@@ -14,6 +15,7 @@ public final class TypeNames {
   public static String of(SqlType type) {
     return switch (type.kind()) {
       case DOUBLE -> "double precision";
+      case INTEGER -> CatalogType.of(type).map(CatalogType::sqlName).orElse("integer");
       case VARCHAR -> "character varying";
       case TIMESTAMP -> "timestamp without time zone";
       case TIMESTAMPTZ -> "timestamp with time zone";
@@ -27,7 +29,7 @@ public final class TypeNames {
     if (type.element() != null) {
       return declared(type.element()) + "[]";
     }
-    if (type.precision() == SqlType.ANY) {
+    if (type.precision() == SqlType.ANY || CatalogType.occursIn(type)) {
       return of(type);
     }
     return of(type)

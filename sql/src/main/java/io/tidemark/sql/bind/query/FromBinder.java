@@ -1,5 +1,7 @@
 package io.tidemark.sql.bind.query;
 
+import io.tidemark.sql.grammar.SqlParser.SelectContext;
+import io.tidemark.sql.bind.catalog.SetFunctions;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Expr;
@@ -54,7 +56,18 @@ final class FromBinder {
     this.scope = scope;
   }
 
-  Bound bind(List<FromContext> items) {
+  Bound bind(SelectContext select) {
+    Bound from = bind(select.from());
+    SetFunctions.Expanded expanded =
+        SetFunctions.expand(
+            new SetFunctions.Expanded(from.node(), from.names()),
+            select,
+            queries.expressions(scope.nest(from.names()), Clause.plain("set-returning calls"))::bind,
+            binding);
+    return new Bound(expanded.node(), expanded.names());
+  }
+
+  private Bound bind(List<FromContext> items) {
     return items.stream()
         .map(this::bind)
         .reduce(FromBinder::cross)
@@ -86,25 +99,30 @@ final class FromBinder {
             ? join
             : aliased(join.node(), join.names().columns(), nested.alias());
       }
-      case TableFunctionContext function -> series(function);
+      case TableFunctionContext function -> function(function);
       default -> throw Errors.unknownRule(primary);
     };
   }
 
-  private Bound series(TableFunctionContext call) {
-    String function = call.functionName().getText();
+  private Bound function(TableFunctionContext call) {
+    String function = call.functionName().getText().replaceFirst("^pg_catalog\\.", "");
+    String name = call.alias() == null ? function : call.alias().name().getText();
+    List<Expr> arguments =
+        function.equals("generate_series") || binding.catalogTerms().isCatalogQuery()
+            ? queries.expressions(scope, Clause.plain("functions in FROM")).bind(call.expressions())
+            : List.of();
+    BoundQuery rows =
+        SetFunctions.inFrom(function, arguments, name, binding)
+            .orElseGet(() -> series(function, arguments, name));
+    return new Bound(rows.node(), namespace(name, call.alias(), rows.outputs(), List.of()));
+  }
+
+  private BoundQuery series(String function, List<Expr> arguments, String name) {
     if (!function.equals("generate_series")) {
       throw SqlException.unsupported("the function " + function + " in FROM");
     }
-    Node.Values values =
-        Series.bind(
-            queries.expressions(scope, Clause.plain("functions in FROM")).bind(call.expressions()),
-            binding);
-    String name = call.alias() == null ? function : call.alias().name().getText();
-    return new Bound(
-        values,
-        namespace(
-            name, call.alias(), List.of(new Output(name, values.columns().getFirst())), List.of()));
+    Node.Values values = Series.bind(arguments, binding);
+    return new BoundQuery(values, List.of(new Output(name, values.columns().getFirst())));
   }
 
   private static Bound aliased(Node node, List<Output> columns, AliasContext alias) {

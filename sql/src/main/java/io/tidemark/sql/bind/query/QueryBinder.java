@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.query;
 
+import io.tidemark.sql.bind.catalog.Recursion;
 import com.google.common.base.Ascii;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
@@ -37,9 +38,11 @@ import java.util.stream.IntStream;
 /** Binds a query: WITH, a SELECT or a set operation, ORDER BY and LIMIT. */
 public final class QueryBinder {
   private final Binding binding;
+  private final Recursion recursion;
 
   public QueryBinder(Binding binding) {
     this.binding = binding;
+    this.recursion = new Recursion(binding, this::bind);
   }
 
   /** Returns a binder for a clause's expressions, whose subqueries come back here. */
@@ -83,7 +86,7 @@ public final class QueryBinder {
   }
 
   BoundQuery commonTable(CommonTableContext table, Scope scope) {
-    BoundQuery query = bind(table.query(), scope).materialized(binding);
+    BoundQuery query = recursion.bind(table, scope).orElseGet(() -> bind(table.query(), scope).materialized(binding));
     return new BoundQuery(
         query.node(),
         Output.renamed(query.outputs(), Names.of(table.nameList()), table.name().getText()));

@@ -69,7 +69,7 @@ final class SelectBinder {
 
   BoundQuery bind(Ordering ordering) {
     binding.countTable();
-    FromBinder.Bound from = new FromBinder(queries, outer).bind(select.from());
+    FromBinder.Bound from = new FromBinder(queries, outer).bind(select);
     Scope scope = outer.nest(from.names());
     ExpressionBinder expressions =
         queries.expressions(scope, new Clause("SELECT", aggregates, windows));

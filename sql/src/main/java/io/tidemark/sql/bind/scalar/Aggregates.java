@@ -75,7 +75,7 @@ public final class Aggregates {
     return typing.cast(call.of(function, bit), SqlType.BOOLEAN);
   }
 
-  private static SqlException undefined(String name, List<Expr> arguments) {
+  static SqlException undefined(String name, List<Expr> arguments) {
     return Errors.of(
         SqlState.UNDEFINED_FUNCTION,
         "function %s(%s) does not exist",
@@ -83,7 +83,7 @@ public final class Aggregates {
         arguments.stream().map(a -> TypeNames.of(a.type())).collect(Collectors.joining(", ")));
   }
 
-  private Expr add(Node.Aggregation aggregation, SqlType type) {
+  Expr add(Node.Aggregation aggregation, SqlType type) {
     return results.computeIfAbsent(aggregation, _ -> binding.ids().next(type));
   }
 

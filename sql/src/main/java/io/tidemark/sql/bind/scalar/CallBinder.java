@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.scalar;
 
+import io.tidemark.sql.bind.catalog.SetFunctions;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import io.tidemark.plan.Expr;
@@ -37,9 +38,9 @@ final class CallBinder {
           Splitter.on(' ')
               .splitToList(
                   """
-                  array_agg bit_and bit_or bit_xor corr covar_pop covar_samp json_agg \
+                  bit_and bit_or bit_xor corr covar_pop covar_samp json_agg \
                   json_object_agg jsonb_agg jsonb_object_agg stddev stddev_pop stddev_samp \
-                  string_agg var_pop var_samp variance\
+                  var_pop var_samp variance\
                   """));
 
   private final ExpressionBinder expressions;
@@ -88,7 +89,7 @@ final class CallBinder {
     if (call.window() != null) {
       return window(name, call);
     }
-    if (Aggregates.NAMES.contains(name)) {
+    if (Aggregates.NAMES.contains(name) || Collecting.AGGREGATES.contains(name)) {
       return aggregate(name, call);
     }
     if (OTHER_POSTGRES_AGGREGATES.contains(name)) {
@@ -107,7 +108,7 @@ final class CallBinder {
 
   private static void checkSchema(@Nullable QualifiedNameContext name) {
     if (name != null && !name.label().isEmpty()) {
-      if (name.label().size() > 1 || !name.name().getText().equals("pg_catalog")) {
+      if (name.label().size() > 1 || !Set.of("pg_catalog", "information_schema").contains(name.name().getText())) {
         throw Errors.of(SqlState.UNDEFINED_FUNCTION, "function %s does not exist", name.getText());
       }
     }
@@ -130,7 +131,10 @@ final class CallBinder {
     if (type.isPresent() && arguments.size() == 1) {
       return typing.cast(arguments.getFirst(), type.get());
     }
-    Expr call = typing.call(name, arguments);
+    Expr call =
+        SetFunctions.inSelectList(name, arguments, expressions.scope().names())
+            .or(() -> expressions.binding().catalogTerms().function(name, arguments))
+            .orElseGet(() -> typing.call(name, arguments));
     if (expressions.binding().definesView()
         && !name.equals("now")
         && !SessionFunctions.isImmutable(name)) {
@@ -184,7 +188,8 @@ final class CallBinder {
   }
 
   private Expr aggregate(String name, CallContext call) {
-    if (call.orderBy() != null) {
+    boolean collects = Collecting.AGGREGATES.contains(name);
+    if (call.orderBy() != null && !collects) {
       throw SqlException.unsupported("ORDER BY in an aggregate call");
     }
     ExpressionBinder inner = expressions.in(Clause.plain("the arguments of an aggregate"));
@@ -197,6 +202,11 @@ final class CallBinder {
       throw SqlException.unsupported("an aggregate of only an outer query's columns");
     }
     Aggregates aggregates = expressions.clause().requireAggregates();
+    if (collects) {
+      List<SortItem> order = SortItem.of(call.orderBy(), key -> typing.settle(inner.bind(key)));
+      return new Collecting(expressions.binding(), "the aggregate " + name)
+          .aggregate(name, arguments, order, call.distinct != null, filter, aggregates);
+    }
     return call.star != null && name.equals("count")
         ? aggregates.countRows(filter)
         : aggregates.call(name, arguments, call.distinct != null, filter);

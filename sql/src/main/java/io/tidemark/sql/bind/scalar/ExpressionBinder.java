@@ -1,5 +1,7 @@
 package io.tidemark.sql.bind.scalar;
 
+import io.tidemark.sql.grammar.SqlParser.ArraySubqueryContext;
+import io.tidemark.sql.bind.catalog.SetFunctions;
 import com.google.common.primitives.Longs;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.Binding;
@@ -123,7 +125,7 @@ public final class ExpressionBinder {
               .map(ExpressionBinder::number)
               .orElseGet(() -> typing.call(prefix.operator.getText(), bind(prefix.value())));
       case InfixContext infix ->
-          typing.call(infix.operator.getText(), bind(infix.value(0)), bind(infix.value(1)));
+          binding.catalogTerms().infix(infix.operator.getText(), bind(infix.value(0)), bind(infix.value(1)));
       case AtTimeZoneContext at ->
           new CallBinder(this).atTimeZone(bind(at.value(0)), bind(at.value(1)));
       case CollateContext collate -> collate(collate);
@@ -149,7 +151,9 @@ public final class ExpressionBinder {
         yield typing.call("array", bind(array.expressions()));
       }
       case SubscriptContext subscript ->
-          typing.call("[]", bind(subscript.primary()), bind(subscript.expression()));
+          SetFunctions.subscript(bind(subscript.primary()), bind(subscript.expression()), typing);
+      case ArraySubqueryContext array ->
+          new Collecting(binding, "ARRAY(subquery)").array(singleColumn(array.query()));
       case ExistsContext exists -> binding.subqueries().exists(subquery(exists.query()).node());
       case ScalarSubqueryContext scalar -> {
         BoundQuery query = singleColumn(scalar.query());
@@ -204,17 +208,20 @@ public final class ExpressionBinder {
     if (items.size() > 1) {
       throw SqlException.unsupported("a row constructor");
     }
-    return bind(items.getFirst());
+    Expr value = bind(items.getFirst());
+    return parenthesized.field == null
+        ? value
+        : SetFunctions.field(value, parenthesized.field.getText(), binding);
   }
 
   /** A cast of ARRAY[...] applies to each element, which is how an empty one gets a type. */
   private Expr cast(Supplier<Expr> operand, ParserRuleContext written, TypeContext typeName) {
-    SqlType type = TypeBinder.bind(typeName);
+    SqlType type = binding.catalogTerms().type(typeName).orElseGet(() -> TypeBinder.bind(typeName));
     SqlType element = type.element();
     if (element != null && Shapes.core(written) instanceof ArrayContext array) {
       return Exprs.array(Expr.map(bind(array.expressions()), e -> typing.cast(e, element)), type);
     }
-    return typing.cast(operand.get(), type);
+    return binding.catalogTerms().cast(operand.get(), type);
   }
 
   private Expr collate(CollateContext collate) {

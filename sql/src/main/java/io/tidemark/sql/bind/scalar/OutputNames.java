@@ -1,5 +1,10 @@
 package io.tidemark.sql.bind.scalar;
 
+import java.util.Objects;
+import io.tidemark.types.CatalogType;
+import io.tidemark.types.WireType;
+import io.tidemark.sql.grammar.SqlParser.TypeContext;
+import io.tidemark.sql.grammar.SqlParser.ArraySubqueryContext;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -35,7 +40,7 @@ public final class OutputNames {
 
   /** The expression must have been bound, since a subquery lends its column's name. */
   public static String of(ExpressionContext expression, Binding binding) {
-    return ownName(expression, binding).orElseGet(() -> kindName(expression));
+    return ownName(expression, binding).orElseGet(() -> kindName(expression, binding));
   }
 
   /** Returns a name that survives a cast. */
@@ -54,6 +59,7 @@ public final class OutputNames {
       case SessionValueContext _,
           ExistsContext _,
           ArrayContext _,
+ ArraySubqueryContext _,
           ExtractContext _,
           PositionContext _,
           SubstringContext _ ->
@@ -62,10 +68,10 @@ public final class OutputNames {
     };
   }
 
-  private static String kindName(ExpressionContext expression) {
+  private static String kindName(ExpressionContext expression, Binding binding) {
     return switch (Shapes.core(expression)) {
-      case TypecastContext cast -> internalName(TypeBinder.bind(cast.type()));
-      case CastCallContext cast -> internalName(TypeBinder.bind(cast.type()));
+      case TypecastContext cast -> castName(cast.type(), binding);
+      case CastCallContext cast -> castName(cast.type(), binding);
       case TypedLiteralContext typed -> internalName(TypeBinder.bind(typed.typeName()));
       case IntervalLiteralContext _ -> "interval";
       case CaseContext _ -> "case";
@@ -73,16 +79,13 @@ public final class OutputNames {
     };
   }
 
+  private static String castName(TypeContext written, Binding binding) {
+    return internalName(
+        binding.catalogTerms().type(written).orElseGet(() -> TypeBinder.bind(written)));
+  }
+
   private static String internalName(SqlType type) {
-    return switch (type.kind()) {
-      case BOOLEAN -> "bool";
-      case SMALLINT -> "int2";
-      case INTEGER -> "int4";
-      case BIGINT -> "int8";
-      case REAL -> "float4";
-      case DOUBLE -> "float8";
-      case ARRAY -> internalName(requireNonNull(type.element()));
-      default -> Ascii.toLowerCase(type.kind().name());
-    };
+    SqlType scalar = Objects.requireNonNullElse(type.element(), type);
+    return CatalogType.of(scalar).map(CatalogType::sqlName).orElse(WireType.of(scalar).internalName());
   }
 }

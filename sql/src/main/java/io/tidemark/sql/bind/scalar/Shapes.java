@@ -15,7 +15,7 @@ public final class Shapes {
 
   /** Returns the rule inside any parentheses and any levels of the grammar that add nothing. */
   public static ParserRuleContext core(ParserRuleContext rule) {
-    if (rule instanceof ParenthesizedContext parenthesized) {
+    if (rule instanceof ParenthesizedContext parenthesized && parenthesized.field == null) {
       return core(parenthesized.expressions());
     }
     boolean wraps = !(rule instanceof PrimaryContext) && rule.getChildCount() == 1;

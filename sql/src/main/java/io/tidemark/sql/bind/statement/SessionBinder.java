@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.grammar.SqlParser.ReleaseAllContext;
 import com.google.common.base.Ascii;
 import io.tidemark.plan.Statement;
 import io.tidemark.sql.bind.Errors;
@@ -46,6 +47,8 @@ final class SessionBinder {
       case DeallocateContext deallocate ->
           new Statement.Deallocate(deallocate.name() == null ? null : deallocate.name().getText());
       case DiscardContext _ -> new Statement.DiscardAll();
+      case ReleaseAllContext release ->
+          new Statement.Nothing(release.getStart().getText().equals("close") ? "CLOSE CURSOR ALL" : "UNLISTEN");
       default -> throw Errors.unknownRule(session);
     };
   }

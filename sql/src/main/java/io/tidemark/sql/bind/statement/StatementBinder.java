@@ -1,5 +1,8 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.bind.Output;
+import io.tidemark.plan.Expr;
+import java.util.List;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Statement;
 import io.tidemark.sql.bind.Binding;
@@ -39,7 +42,9 @@ public final class StatementBinder {
   }
 
   static Statement.Query query(QueryContext query, Binding binding) {
-    return planned(new QueryBinder(binding).bind(query, Scope.ROOT).settled(binding.typing()));
+    BoundQuery bound = new QueryBinder(binding).bind(query, Scope.ROOT).settled(binding.typing());
+    List<Expr> shown = Expr.map(bound.values(), binding.catalogTerms()::shown);
+    return planned(new BoundQuery(bound.node(), Output.withValues(bound.outputs(), shown)));
   }
 
   static Statement.Query planned(BoundQuery query) {

@@ -1,9 +1,9 @@
-package io.tidemark.gateway.format;
+package io.tidemark.types;
 
+import java.util.Optional;
+import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlType;
 import java.util.EnumMap;
 import java.util.Map;
 
@@ -23,7 +23,8 @@ public enum WireType {
   DATE(SqlType.Kind.DATE, 1082, 1182, 4),
   TIMESTAMP(SqlType.Kind.TIMESTAMP, 1114, 1115, 8),
   TIMESTAMPTZ(SqlType.Kind.TIMESTAMPTZ, 1184, 1185, 8),
-  INTERVAL(SqlType.Kind.INTERVAL, 1186, 1187, 16);
+  INTERVAL(SqlType.Kind.INTERVAL, 1186, 1187, 16),
+  OID(SqlType.Kind.INTEGER, 26, 1028, 4);
 
   private static final int UNSPECIFIED_OID = 0;
   private static final int UNKNOWN_OID = 705;
@@ -33,7 +34,7 @@ public enum WireType {
 
   static {
     for (WireType type : values()) {
-      BY_KIND.put(type.kind, type);
+      BY_KIND.putIfAbsent(type.kind, type);
     }
     BY_KIND.put(SqlType.Kind.UNKNOWN, TEXT);
   }
@@ -50,6 +51,23 @@ public enum WireType {
     this.size = size;
   }
 
+  public SqlType type() {
+    return this == OID ? CatalogType.OID.type() : SqlType.of(kind);
+  }
+
+  /** Returns the name that pg_type has for it. */
+  public String internalName() {
+    return switch (this) {
+      case BOOLEAN -> "bool";
+      case SMALLINT -> "int2";
+      case INTEGER -> "int4";
+      case BIGINT -> "int8";
+      case REAL -> "float4";
+      case DOUBLE -> "float8";
+      default -> name().toLowerCase(Locale.ROOT);
+    };
+  }
+
   public static int oidOf(SqlType type) {
     return type.element() == null ? of(type).oid : of(type.element()).arrayOid;
   }
@@ -61,13 +79,16 @@ public enum WireType {
 
   /** Returns the declared length, or precision and scale, as {@code atttypmod} packs them. */
   public static int modifierOf(SqlType type) {
+    if (type.element() != null) {
+      return modifierOf(type.element());
+    }
     if (type.precision() == SqlType.ANY) {
       return -1;
     }
     return switch (type.kind()) {
       case NUMERIC -> ((type.precision() << 16) | (type.scale() & 0x7ff)) + MODIFIER_HEADER;
       case VARCHAR -> type.precision() + MODIFIER_HEADER;
-      default -> type.precision();
+      default -> -1;
     };
   }
 
@@ -76,18 +97,33 @@ public enum WireType {
     if (oid == UNSPECIFIED_OID || oid == UNKNOWN_OID) {
       return SqlType.UNKNOWN;
     }
-    for (WireType type : values()) {
-      if (type.oid == oid) {
-        return SqlType.of(type.kind);
-      }
-      if (type.arrayOid == oid) {
-        return SqlType.arrayOf(SqlType.of(type.kind));
-      }
-    }
-    throw SqlException.unsupported("a parameter of the type with OID " + oid);
+    return typeOf(oid, -1)
+        .orElseThrow(() -> SqlException.unsupported("a parameter of the type with OID " + oid));
   }
 
-  private static WireType of(SqlType type) {
-    return requireNonNull(BY_KIND.get(type.kind()));
+  /** Undoes {@link #oidOf} and {@link #modifierOf}. */
+  public static Optional<SqlType> typeOf(int oid, int modifier) {
+    for (WireType type : values()) {
+      if (type.oid == oid) {
+        return Optional.of(type.modified(modifier - MODIFIER_HEADER));
+      }
+      if (type.arrayOid == oid) {
+        return Optional.of(SqlType.arrayOf(type.modified(modifier - MODIFIER_HEADER)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private SqlType modified(int packed) {
+    return switch (this) {
+      case NUMERIC -> packed < 0 ? type() : SqlType.numeric(packed >> 16, packed & 0x7ff);
+      case VARCHAR -> packed < 0 ? type() : new SqlType(kind, packed, SqlType.ANY, null);
+      default -> type();
+    };
+  }
+
+  /** Returns the entry of a type that is no array. */
+  public static WireType of(SqlType type) {
+    return CatalogType.occursIn(type) ? OID : requireNonNull(BY_KIND.get(type.kind()));
   }
 }

@@ -1,0 +1,215 @@
+package io.tidemark.plan.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SortKey;
+import io.tidemark.types.Batch;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.WireType;
+import io.tidemark.types.text.TextFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Makes the rows of pg_catalog's tables from one epoch's definitions. A source's options may hold
+ * secrets, so of those only the connector's name is read.
+ */
+public final class CatalogRows {
+  /** The id of the function that reads arrays, by which drivers recognise them. */
+  public static final int ARRAY_IN = 750;
+
+  private static final int HEAP = 2;
+  private static final int BTREE = 403;
+  private static final int DEFAULT_COLLATION = 100;
+  private static final int DESCENDING = 1;
+  private static final int NULLS_FIRST = 2;
+
+  private final Relation table;
+  private final Vector[] vectors;
+
+  private CatalogRows(Relation table) {
+    this.table = table;
+    vectors = Batch.vectorsOf(table.types());
+  }
+
+  public static Batch of(Relation table, Catalog catalog) {
+    CatalogRows rows = new CatalogRows(table);
+    rows.fill(ClassEntry.allOf(catalog));
+    return new Batch(rows.vectors, rows.vectors[0].size);
+  }
+
+  /** Returns all types, those of arrays too, by their names in pg_type. */
+  public static Map<String, SqlType> types() {
+    Map<String, SqlType> types = new LinkedHashMap<>();
+    for (WireType type : WireType.values()) {
+      types.put(type.internalName(), type.type());
+      types.put("_" + type.internalName(), SqlType.arrayOf(type.type()));
+    }
+    return types;
+  }
+
+  private void fill(List<ClassEntry> entries) {
+    List<ClassEntry> indexes = entries.stream().filter(ClassEntry::isIndex).toList();
+    List<ClassEntry> sources = entries.stream().filter(entry -> entry.kind() == 'f').toList();
+    switch (table.name().substring("pg_catalog.".length())) {
+      case "pg_namespace" ->
+          ClassEntry.SCHEMAS.forEach((name, oid) -> add(Map.of("oid", oid, "nspname", name)));
+      case "pg_class" -> {
+        Set<Integer> indexed = indexes.stream().map(ClassEntry::tableOid).collect(Collectors.toSet());
+        entries.forEach(entry -> addClass(entry, indexed.contains(entry.oid())));
+      }
+      case "pg_attribute" -> entries.forEach(this::addAttributes);
+      case "pg_index" -> indexes.forEach(this::addIndex);
+      case "pg_constraint" ->
+          indexes.stream().filter(ClassEntry::isPrimaryKey).forEach(this::addConstraint);
+      case "pg_type" -> {
+        types().forEach(this::addType);
+        // No column has this type, but drivers take the longest name from its length.
+        add(Map.of("oid", 19, "typname", "name", "typlen", 64, "typcategory", "S", "typinput", 0));
+      }
+      case "pg_foreign_server" ->
+          sources.forEach(source -> add(Map.of("oid", source.oid(), "srvname", connector(source))));
+      case "pg_foreign_table" ->
+          sources.forEach(source -> add(Map.of("ftrelid", source.oid(), "ftserver", source.oid())));
+      case "pg_am" -> {
+        add(Map.of("oid", HEAP, "amname", "heap", "amtype", "t"));
+        add(Map.of("oid", BTREE, "amname", "btree", "amtype", "i"));
+      }
+      case "pg_settings" -> {
+        add(Map.of("name", "default_transaction_isolation", "setting", "repeatable read"));
+        add(Map.of("name", "max_index_keys", "setting", 32));
+      }
+      case "pg_collation", "pg_database", "pg_roles" -> add(Map.of());
+      default -> {}
+    }
+  }
+
+  private static String connector(ClassEntry source) {
+    return ((Relation.Source) source.table()).options().getOrDefault("connector", "");
+  }
+
+  private void addClass(ClassEntry entry, boolean indexed) {
+    int method =
+        switch (entry.kind()) {
+          case 'i' -> BTREE;
+          case 'r', 'm' -> HEAP;
+          default -> 0;
+        };
+    add(
+        Map.of(
+            "oid", entry.oid(),
+            "relname", entry.name(),
+            "relnamespace", schemaOid(entry),
+            "relam", method,
+            "relhasindex", indexed,
+            "relkind", entry.kind(),
+            "relnatts", entry.columns().size()));
+  }
+
+  private void addAttributes(ClassEntry entry) {
+    List<Column> columns = entry.columns();
+    for (int i = 0; i < columns.size(); i++) {
+      SqlType type = columns.get(i).type();
+      add(
+          Map.of(
+              "attrelid", entry.oid(),
+              "attname", columns.get(i).name(),
+              "atttypid", WireType.oidOf(type),
+              "attlen", WireType.sizeOf(type),
+              "attnum", i + 1,
+              "attndims", type.element() == null ? 0 : 1,
+              "atttypmod", WireType.modifierOf(type),
+              "attnotnull", entry.isNotNull(i),
+              "attcollation", collation(type)));
+    }
+  }
+
+  private void addIndex(ClassEntry index) {
+    add(
+        Map.of(
+            "indexrelid", index.oid(),
+            "indrelid", index.tableOid(),
+            "indnatts", index.key().size(),
+            "indnkeyatts", index.key().size(),
+            "indisunique", index.isPrimaryKey(),
+            "indisprimary", index.isPrimaryKey(),
+            "indkey", array(index, part -> part.column() + 1),
+            "indcollation", array(index, _ -> 0),
+            "indclass", array(index, _ -> 0),
+            "indoption", array(index, CatalogRows::flags)));
+  }
+
+  private void addConstraint(ClassEntry key) {
+    add(
+        Map.of(
+            "oid", key.constraintOid(),
+            "conname", key.name(),
+            "connamespace", schemaOid(key),
+            "conrelid", key.tableOid(),
+            "conindid", key.oid(),
+            "conkey", array(key, part -> part.column() + 1)));
+  }
+
+  private void addType(String name, SqlType type) {
+    SqlType element = type.element();
+    add(
+        Map.of(
+            "oid", WireType.oidOf(type),
+            "typname", name,
+            "typlen", WireType.sizeOf(type),
+            "typcategory", category(type),
+            "typelem", element == null ? 0 : WireType.oidOf(element),
+            "typarray", element == null ? WireType.oidOf(SqlType.arrayOf(type)) : 0,
+            "typinput", element == null ? 0 : ARRAY_IN,
+            "typcollation", collation(type)));
+  }
+
+  private static int schemaOid(ClassEntry entry) {
+    return requireNonNull(ClassEntry.SCHEMAS.get(entry.schema()));
+  }
+
+  private static int flags(SortKey part) {
+    return (part.descending() ? DESCENDING : 0) | (part.nullsFirst() ? NULLS_FIRST : 0);
+  }
+
+  private static String array(ClassEntry index, Function<SortKey, Integer> element) {
+    return index.key().stream()
+        .map(element.andThen(String::valueOf))
+        .collect(Collectors.joining(",", "{", "}"));
+  }
+
+  private static int collation(SqlType type) {
+    return category(Objects.requireNonNullElse(type.element(), type)) == 'S' ? DEFAULT_COLLATION : 0;
+  }
+
+  private static char category(SqlType type) {
+    return switch (type.kind()) {
+      case ARRAY -> 'A';
+      case BOOLEAN -> 'B';
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> 'D';
+      case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC -> 'N';
+      case TEXT, VARCHAR, UNKNOWN -> 'S';
+      case INTERVAL -> 'T';
+      case BYTEA, UUID -> 'U';
+    };
+  }
+
+  /** Adds a row, with the defaults in the columns that are not named. */
+  private void add(Map<String, Object> values) {
+    for (int i = 0; i < vectors.length; i++) {
+      Column column = table.columns().get(i);
+      Object value = values.get(column.name());
+      String text = value == null ? CatalogSchema.defaultOf(table, column) : value.toString();
+      TextFormat.parse(column.type(), text, vectors[i]);
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package io.tidemark.plan.postgres;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SortKey;
+import io.tidemark.plan.SystemRelations;
+import io.tidemark.types.Column;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * A row of pg_class: a relation, or the index that stands for a primary key.
+ *
+ * @param key the order of an index, in terms of its table's columns; empty for anything else
+ * @param table what an index is on, and otherwise the relation itself
+ */
+public record ClassEntry(int oid, String name, char kind, Relation table, List<SortKey> key) {
+  /** PostgreSQL's ids for schemas, where it has fixed ones. */
+  public static final Map<String, Integer> SCHEMAS =
+      new TreeMap<>(
+          Map.of("pg_catalog", 11, "public", 2200, "information_schema", 13000, "tidemark", 13001));
+
+  private static final int FIRST_OID = 16384;
+
+  /** A relation, the index of its primary key, and that constraint. */
+  private static final int OIDS_PER_RELATION = 3;
+
+  /** Lists what statements may name at a catalog's epoch. */
+  public static List<ClassEntry> allOf(Catalog catalog) {
+    return Stream.concat(CatalogSchema.relations(), catalog.relations())
+        .filter(relation -> !relation.building() && !relation.equals(SystemRelations.REJECTIONS))
+        .flatMap(relation -> entries(relation, catalog))
+        .toList();
+  }
+
+  private static Stream<ClassEntry> entries(Relation relation, Catalog catalog) {
+    int oid = oidOf(relation);
+    String name = relation.name().substring(schemaPrefix(relation).length());
+    if (relation instanceof Relation.View view && view.isIndex()) {
+      return Stream.of(
+          new ClassEntry(oid, name, 'i', catalog.get(view.reads().first()), view.indexKey()));
+    }
+    char kind =
+        switch (relation) {
+          case Relation.Table _, Relation.Virtual _ -> 'r';
+          case Relation.Source _ -> 'f';
+          case Relation.View _ -> 'm';
+          case Relation.PlainView _ -> 'v';
+        };
+    ClassEntry own = new ClassEntry(oid, name, kind, relation, List.of());
+    List<SortKey> key = SortKey.ascending(primaryKey(relation));
+    return key.isEmpty()
+        ? Stream.of(own)
+        : Stream.of(own, new ClassEntry(oid + 1, name + "_pkey", 'i', relation, key));
+  }
+
+  private static List<Integer> primaryKey(Relation relation) {
+    return switch (relation) {
+      case Relation.Table table -> table.primaryKey();
+      case Relation.Source source -> source.primaryKey();
+      default -> List.of();
+    };
+  }
+
+  private static int oidOf(Relation relation) {
+    return FIRST_OID + OIDS_PER_RELATION * relation.id().value();
+  }
+
+  /** A user's relation is in public, even if its name has a dot. */
+  private static String schemaPrefix(Relation relation) {
+    return relation.id().value() >= Catalog.FIRST_USER_ID
+        ? ""
+        : relation.name().substring(0, relation.name().indexOf('.') + 1);
+  }
+
+  public String schema() {
+    String prefix = schemaPrefix(table);
+    return prefix.isEmpty() ? "public" : prefix.substring(0, prefix.length() - 1);
+  }
+
+  /** Returns whether its name needs no schema. */
+  public boolean isVisible() {
+    return schema().equals("public") || schema().equals("pg_catalog");
+  }
+
+  public boolean isIndex() {
+    return !key.isEmpty();
+  }
+
+  public boolean isPrimaryKey() {
+    return oid == tableOid() + 1;
+  }
+
+  public int constraintOid() {
+    return oid + 1;
+  }
+
+  public List<Column> columns() {
+    return isIndex()
+        ? key.stream().map(part -> table.columns().get(part.column())).toList()
+        : table.columns();
+  }
+
+  int tableOid() {
+    return oidOf(table);
+  }
+
+  boolean isNotNull(int column) {
+    return !isIndex()
+        && (primaryKey(table).contains(column)
+            || (table instanceof Relation.Table written && written.notNull().contains(column)));
+  }
+}
