@@ -1,11 +1,11 @@
 package io.tidemark.client;
 
-import io.tidemark.plan.postgres.CatalogRows;
-import io.tidemark.plan.postgres.CatalogSchema;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.ViewError;
+import io.tidemark.plan.postgres.CatalogRows;
+import io.tidemark.plan.postgres.CatalogSchema;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;

@@ -43,9 +43,11 @@ public final class Rels {
     List<Rel> inputs = plan.inputs().stream().map(input -> map(input, ids, change)).toList();
     return switch (plan) {
       case Rel.Scan scan -> new Rel.Scan(ids.apply(scan.relation()), scan.types());
-      case Rel.Values(var rows, var types) -> new Rel.Values(rows.stream().map(row -> Expr.map(row, change)).toList(), types);
- case Rel.Filter filter -> new Rel.Filter(inputs.getFirst(), change.apply(filter.condition()));
-      case Rel.Project project -> new Rel.Project(inputs.getFirst(), Expr.map(project.expressions(), change));
+      case Rel.Values(var rows, var types) ->
+          new Rel.Values(rows.stream().map(row -> Expr.map(row, change)).toList(), types);
+      case Rel.Filter filter -> new Rel.Filter(inputs.getFirst(), change.apply(filter.condition()));
+      case Rel.Project project ->
+          new Rel.Project(inputs.getFirst(), Expr.map(project.expressions(), change));
       case Rel.Union _ -> new Rel.Union(inputs);
       case Rel.Aggregate group -> new Rel.Aggregate(inputs.getFirst(), group.keys(), group.calls());
       case Rel.Join join ->
@@ -55,7 +57,8 @@ public final class Rels {
               inputs.getLast(),
               join.leftKeys(),
               join.rightKeys(),
-              join.nullsMatch(), join.condition() == null ? null : change.apply(join.condition()));
+              join.nullsMatch(),
+              join.condition() == null ? null : change.apply(join.condition()));
       case Rel.TopN top ->
           new Rel.TopN(
               inputs.getFirst(),

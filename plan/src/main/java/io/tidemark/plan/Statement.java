@@ -128,6 +128,9 @@ public sealed interface Statement {
   /** ROLLBACK or ABORT. */
   record Rollback() implements Statement {}
 
+  /** SAVEPOINT or RELEASE. */
+  record Savepoint(String name, boolean release) implements Statement {}
+
   /** SET, or with a null value RESET. The name is in lower case, and {@code all} for RESET ALL. */
   record SetVariable(String name, @Nullable String value, boolean local) implements Statement {}
 

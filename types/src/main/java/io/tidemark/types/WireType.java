@@ -1,11 +1,11 @@
 package io.tidemark.types;
 
-import java.util.Optional;
-import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 
 import java.util.EnumMap;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 
 /** The types as clients know them: each with its id, its array's id and its size in bytes. */
 public enum WireType {

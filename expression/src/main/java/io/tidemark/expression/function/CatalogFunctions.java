@@ -29,10 +29,13 @@ final class CatalogFunctions {
   static void register(Registry registry) {
     registry.add(
         "format_type",
-        Overload.byRow(List.of(INTEGER, INTEGER), TEXT, CatalogFunctions::formatType).seeingNulls());
+        Overload.byRow(List.of(INTEGER, INTEGER), TEXT, CatalogFunctions::formatType)
+            .seeingNulls());
     registry.add("(look up)", List.of(TEXT, TEXTS, TEXTS), TEXT, CatalogFunctions::lookUp);
     registry.add("(fail)", List.of(TEXT, TEXT), INTEGER, CatalogFunctions::fail);
-    registry.add("(join arrays)", Overload.byRow(List.of(TEXTS, TEXTS), TEXTS, CatalogFunctions::join).seeingNulls());
+    registry.add(
+        "(join arrays)",
+        Overload.byRow(List.of(TEXTS, TEXTS), TEXTS, CatalogFunctions::join).seeingNulls());
     registry.addGeneric("(sort key)", CatalogFunctions::sortKey);
   }
 

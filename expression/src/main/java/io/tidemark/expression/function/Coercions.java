@@ -1,9 +1,10 @@
 package io.tidemark.expression.function;
 
 import static java.util.function.Predicate.not;
-import io.tidemark.types.CatalogType;
+
 import io.tidemark.expression.CastContext;
 import io.tidemark.plan.Expr;
+import io.tidemark.types.CatalogType;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;

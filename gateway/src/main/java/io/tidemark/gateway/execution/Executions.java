@@ -53,6 +53,7 @@ public final class Executions {
       case Statement.Commit _ when session.status() == Session.Status.FAILED -> rollBack(session);
       case Statement.Commit _ -> commit(session, () -> Execution.done("COMMIT"));
       case Statement.Rollback _ -> rollBack(session);
+      case Statement.Savepoint point -> savepoint(session, point);
       case Statement.SetVariable set -> set(session, set);
       case Statement.Show show ->
           new Showing(session.variables().current().get(Setting.named(show.name())));
@@ -78,6 +79,15 @@ public final class Executions {
     }
     session.rollBack();
     return Execution.done("ROLLBACK");
+  }
+
+  /** Drivers wrap their own statements in savepoints. Nothing can roll back to one. */
+  private static Execution savepoint(Session session, Statement.Savepoint point) {
+    if (!session.inBlock()) {
+      throw new SqlException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, "savepoints can only be used in transaction blocks");
+    }
+    return Execution.done(point.release() ? "RELEASE" : "SAVEPOINT");
   }
 
   static Execution set(Session session, Statement.SetVariable set) {

@@ -45,7 +45,8 @@ final class Privileges {
       case Statement.Ddl _, Statement.Write _, Statement.CopyIn _ -> false;
       case Statement.Query _ -> plan.calls().stream().allMatch(Privileges::isForEverybody);
       case Statement.CopyOut _, Statement.Explain _ -> true;
-      case Statement.Begin _, Statement.Commit _, Statement.Rollback _ -> true;
+      case Statement.Begin _, Statement.Commit _, Statement.Rollback _, Statement.Savepoint _ ->
+          true;
       case Statement.SetVariable _, Statement.Show _ -> true;
       case Statement.Deallocate _, Statement.DiscardAll _, Statement.Nothing _ -> true;
     };

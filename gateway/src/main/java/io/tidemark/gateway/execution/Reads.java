@@ -21,7 +21,7 @@ final class Reads {
   static Cursor open(Session session, Planning planning, Vector[] parameters) {
     PreparedQuery query = requireNonNull(planning.plan().query());
     Snapshot snapshot = planning.snapshot();
-    if (session.transaction().hasWritten() && !query.reads().isEmpty()) {
+    if (session.transaction().hasWritten() && planning.plan().usesShards()) {
       throw SqlException.unsupported("a read after a write in the same transaction");
     }
     checkStaleness(query, snapshot, session.variables().current().maxStaleness());

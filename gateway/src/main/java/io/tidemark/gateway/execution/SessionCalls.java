@@ -1,6 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.plan.Statement;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Cluster;
@@ -8,6 +7,7 @@ import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
+import io.tidemark.plan.Statement;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
@@ -53,7 +53,12 @@ final class SessionCalls {
 
   private Execution goOn(Iterator<SessionCall> calls) {
     if (!calls.hasNext()) {
-      return new Reading(requireNonNull(planning.plan().query()).open(context()), false);
+      PreparedQuery query = requireNonNull(planning.plan().query());
+      return new Reading(
+          query.reads().isEmpty()
+              ? query.open(context())
+              : Reads.open(session, planning, parameters.toArray(Vector[]::new)),
+          false);
     }
     SessionCall call = calls.next();
     Function<@Nullable Object, Execution> withResult =
@@ -75,7 +80,9 @@ final class SessionCalls {
       case CURRENT_USER -> withResult.apply(session.user());
       case SET_CONFIG -> {
         String name = text(arguments[0]);
-        Executions.set(session, new Statement.SetVariable(name, text(arguments[1]), number(arguments[2]) != 0));
+        Executions.set(
+            session,
+            new Statement.SetVariable(name, text(arguments[1]), number(arguments[2]) != 0));
         yield withResult.apply(setting(Setting.named(name)));
       }
       case VERSION -> withResult.apply("PostgreSQL " + setting(Setting.SERVER_VERSION));

@@ -78,7 +78,8 @@ public record Plan(
     return switch (statement) {
       case Statement.Query _, Statement.Ddl _, Statement.Write _ -> false;
       case Statement.CopyIn _, Statement.CopyOut _, Statement.Explain _ -> false;
-      case Statement.Begin _, Statement.Commit _, Statement.Rollback _ -> true;
+      case Statement.Begin _, Statement.Commit _, Statement.Rollback _, Statement.Savepoint _ ->
+          true;
       case Statement.SetVariable _, Statement.Show _ -> true;
       case Statement.Deallocate _, Statement.DiscardAll _, Statement.Nothing _ -> true;
     };

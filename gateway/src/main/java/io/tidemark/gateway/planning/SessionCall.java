@@ -1,16 +1,16 @@
 package io.tidemark.gateway.planning;
 
-import java.util.Set;
-import io.tidemark.plan.Rels;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.PreparedQuery;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A call of a function that asks the session or waits for the cluster, which no expression can. The
@@ -31,8 +31,9 @@ public record SessionCall(Kind kind, PreparedQuery arguments, SqlType resultType
   }
 
   /**
-   * Takes the calls out of a SELECT without FROM, where each is made exactly once. Anywhere else
-   * it takes those that only read the session. The others stay, and are refused when the query is prepared.
+   * Takes the calls out of a SELECT without FROM, where each is made exactly once. Anywhere else it
+   * takes those that only read the session. The others stay, and are refused when the query is
+   * prepared.
    */
   static final class Extractor {
     private final Catalog catalog;

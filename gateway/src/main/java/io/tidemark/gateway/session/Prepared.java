@@ -1,12 +1,12 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.types.WireType;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.WireType;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

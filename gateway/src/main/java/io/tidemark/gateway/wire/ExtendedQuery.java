@@ -2,7 +2,6 @@ package io.tidemark.gateway.wire;
 
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.format.BinaryFormat;
-import io.tidemark.types.WireType;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.session.Planning;
@@ -13,6 +12,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import io.tidemark.types.WireType;
 import io.tidemark.types.text.TextFormat;
 import java.util.Arrays;
 import java.util.HashMap;

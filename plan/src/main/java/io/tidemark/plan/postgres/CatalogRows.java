@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
+import io.tidemark.plan.User;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
@@ -27,6 +28,7 @@ public final class CatalogRows {
   /** The id of the function that reads arrays, by which drivers recognise them. */
   public static final int ARRAY_IN = 750;
 
+  private static final int FIRST_ROLE = 14000;
   private static final int HEAP = 2;
   private static final int BTREE = 403;
   private static final int DEFAULT_COLLATION = 100;
@@ -43,7 +45,7 @@ public final class CatalogRows {
 
   public static Batch of(Relation table, Catalog catalog) {
     CatalogRows rows = new CatalogRows(table);
-    rows.fill(ClassEntry.allOf(catalog));
+    rows.fill(ClassEntry.allOf(catalog), catalog.users());
     return new Batch(rows.vectors, rows.vectors[0].size);
   }
 
@@ -57,14 +59,15 @@ public final class CatalogRows {
     return types;
   }
 
-  private void fill(List<ClassEntry> entries) {
+  private void fill(List<ClassEntry> entries, List<User> users) {
     List<ClassEntry> indexes = entries.stream().filter(ClassEntry::isIndex).toList();
     List<ClassEntry> sources = entries.stream().filter(entry -> entry.kind() == 'f').toList();
     switch (table.name().substring("pg_catalog.".length())) {
       case "pg_namespace" ->
           ClassEntry.SCHEMAS.forEach((name, oid) -> add(Map.of("oid", oid, "nspname", name)));
       case "pg_class" -> {
-        Set<Integer> indexed = indexes.stream().map(ClassEntry::tableOid).collect(Collectors.toSet());
+        Set<Integer> indexed =
+            indexes.stream().map(ClassEntry::tableOid).collect(Collectors.toSet());
         entries.forEach(entry -> addClass(entry, indexed.contains(entry.oid())));
       }
       case "pg_attribute" -> entries.forEach(this::addAttributes);
@@ -88,7 +91,19 @@ public final class CatalogRows {
         add(Map.of("name", "default_transaction_isolation", "setting", "repeatable read"));
         add(Map.of("name", "max_index_keys", "setting", 32));
       }
-      case "pg_collation", "pg_database", "pg_roles" -> add(Map.of());
+      case "pg_roles" -> {
+        add(Map.of());
+        users.forEach(user ->
+            add(
+                Map.of(
+                    "oid",
+                    FIRST_ROLE + vectors[0].size,
+                    "rolname",
+                    user.name(),
+                    "rolsuper",
+                    user.administrator())));
+      }
+      case "pg_collation", "pg_database" -> add(Map.of());
       default -> {}
     }
   }
@@ -163,14 +178,22 @@ public final class CatalogRows {
     SqlType element = type.element();
     add(
         Map.of(
-            "oid", WireType.oidOf(type),
-            "typname", name,
-            "typlen", WireType.sizeOf(type),
-            "typcategory", category(type),
-            "typelem", element == null ? 0 : WireType.oidOf(element),
-            "typarray", element == null ? WireType.oidOf(SqlType.arrayOf(type)) : 0,
-            "typinput", element == null ? 0 : ARRAY_IN,
-            "typcollation", collation(type)));
+            "oid",
+            WireType.oidOf(type),
+            "typname",
+            name,
+            "typlen",
+            WireType.sizeOf(type),
+            "typcategory",
+            category(type),
+            "typelem",
+            element == null ? 0 : WireType.oidOf(element),
+            "typarray",
+            element == null ? WireType.oidOf(SqlType.arrayOf(type)) : 0,
+            "typinput",
+            element == null ? 0 : ARRAY_IN,
+            "typcollation",
+            collation(type)));
   }
 
   private static int schemaOid(ClassEntry entry) {
@@ -188,7 +211,9 @@ public final class CatalogRows {
   }
 
   private static int collation(SqlType type) {
-    return category(Objects.requireNonNullElse(type.element(), type)) == 'S' ? DEFAULT_COLLATION : 0;
+    return category(Objects.requireNonNullElse(type.element(), type)) == 'S'
+        ? DEFAULT_COLLATION
+        : 0;
   }
 
   private static char category(SqlType type) {

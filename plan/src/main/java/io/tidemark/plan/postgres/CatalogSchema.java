@@ -92,8 +92,12 @@ public final class CatalogSchema {
       }
       String name = Objects.requireNonNullElse(parts.group(2), "text");
       SqlType type =
-          CatalogType.named(name).map(CatalogType::type).or(() -> TypeNames.find(name)).orElseThrow();
-      columns.add(new Column(parts.group(1), parts.group(3) == null ? type : SqlType.arrayOf(type)));
+          CatalogType.named(name)
+              .map(CatalogType::type)
+              .or(() -> TypeNames.find(name))
+              .orElseThrow();
+      columns.add(
+          new Column(parts.group(1), parts.group(3) == null ? type : SqlType.arrayOf(type)));
       if (parts.group(4) != null) {
         DEFAULTS.put(words.getFirst() + "." + parts.group(1), parts.group(4));
       }

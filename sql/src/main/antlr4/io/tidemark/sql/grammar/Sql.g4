@@ -80,6 +80,7 @@ session
   | 'show' (variable | timeZone | all='all' | 'transaction' 'isolation' level='level') # show
   | 'deallocate' 'prepare'? (name | 'all')                                    # deallocate
   | 'discard' 'all'                                                           # discard
+  | ('savepoint' | release='release' 'savepoint'?) name                       # savepoint
   | ('close' 'all' | 'unlisten' '*')                                          # releaseAll
   ;
 
@@ -252,7 +253,7 @@ bareLabel
   | 'level' | 'local' | 'materialized' | 'next' | 'nulls' | 'numeric' | 'partition' | 'pause'
   | 'pg_catalog' | 'position' | 'prepare' | 'program' | 'quote' | 'read' | 'repeatable' | 'replace'
   | 'reset' | 'restrict' | 'resume' | 'role' | 'rollback' | 'row' | 'rows' | 'serializable' | 'session'
-  | 'close' | 'recursive' | 'unlisten'
+  | 'close' | 'recursive' | 'release' | 'savepoint' | 'unlisten'
   | 'set' | 'show' | 'source' | 'start' | 'stdin' | 'stdout' | 'substring' | 'time' | 'timestamp'
   | 'transaction' | 'trim' | 'uncommitted' | 'unknown' | 'update' | 'values' | 'varchar' | 'view'
   | 'work' | 'write' | 'zone'

@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.sql.bind.catalog.CatalogTerms;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
@@ -8,6 +7,7 @@ import io.tidemark.plan.Definition;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
+import io.tidemark.sql.bind.catalog.CatalogTerms;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;

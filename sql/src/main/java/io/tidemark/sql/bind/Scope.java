@@ -1,7 +1,7 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.plan.postgres.ClassEntry;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.postgres.ClassEntry;
 import io.tidemark.sql.grammar.SqlParser.CommonTableContext;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -54,8 +54,7 @@ public record Scope(
   /** Finds a table by its name or alias, which may follow one of the schemas. */
   public Namespace.Table table(List<String> parts) {
     boolean knownSchemas =
-        parts.subList(0, parts.size() - 1).stream()
-            .allMatch(ClassEntry.SCHEMAS::containsKey);
+        parts.subList(0, parts.size() - 1).stream().allMatch(ClassEntry.SCHEMAS::containsKey);
     return findTable(parts.getLast())
         .filter(_ -> knownSchemas)
         .orElseThrow(() ->

@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.types.CatalogType;
 import com.google.common.collect.Streams;
 import io.tidemark.expression.CastContext;
 import io.tidemark.expression.Functions;
@@ -8,6 +7,7 @@ import io.tidemark.expression.Signature;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.SessionFunctions;
+import io.tidemark.types.CatalogType;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;

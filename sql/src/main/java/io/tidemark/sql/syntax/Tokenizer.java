@@ -1,11 +1,11 @@
 package io.tidemark.sql.syntax;
 
-import java.util.stream.Collectors;
 import io.tidemark.sql.grammar.SqlParser;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.Token;
 

@@ -31,7 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each supported client against a real cluster. Where it can be, PostgreSQL is the judge. */
 class DriversTest {
   /** Where .ci/run installs Python and the drivers. */
-  private static final Path DRIVERS = Path.of(System.getProperty("user.home"), ".cache/tidemark/drivers");
+  private static final Path DRIVERS =
+      Path.of(System.getProperty("user.home"), ".cache/tidemark/drivers");
 
   private static LocalCluster cluster;
   private static PostgresServer postgres;
@@ -55,25 +56,42 @@ class DriversTest {
   @ValueSource(strings = {"psycopg2", "psycopg", "asyncpg", "sqlalchemy"})
   void pythonDriverWorks(String driver) throws Exception {
     String python = DRIVERS.resolve("bin/python").toString();
-    assertThat(Commands.run(python, resource("drivers.py").toString(), driver, "" + cluster.sqlPort(1)).checkedOutput())
+    assertThat(
+            Commands.run(python, resource("drivers.py").toString(), driver, "" + cluster.sqlPort(1))
+                .checkedOutput())
         .isEqualTo("done\n");
   }
 
   @Test
   void nodePostgresWorks() throws Exception {
-    ProcessBuilder node = new ProcessBuilder("node", resource("driver.js").toString(), "" + cluster.sqlPort(2));
+    ProcessBuilder node =
+        new ProcessBuilder("node", resource("driver.js").toString(), "" + cluster.sqlPort(2));
     node.environment().put("NODE_PATH", DRIVERS.resolve("node_modules").toString());
     assertThat(Commands.run(node).checkedOutput()).isEqualTo("done\n");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\\d", "\\dt", "\\dm", "\\dv", "\\di", "\\df", "\\dt it*", "\\d items", "\\d public.totals", "\\d cheap", "\\d totals_by_size", "\\d items_pkey",
-      "SELECT column_name, ordinal_position, is_nullable, data_type, character_maximum_length, numeric_precision, numeric_scale, datetime_precision, udt_name FROM information_schema.columns WHERE table_name = 'items' ORDER BY 2",
-      "SELECT constraint_name, column_name, ordinal_position FROM information_schema.key_column_usage WHERE table_schema = 'public' ORDER BY 3",
-      "SELECT indexdef FROM pg_indexes WHERE schemaname = 'public' ORDER BY 1",
-      "SELECT attrelid::regclass, atttypid::regtype FROM pg_attribute WHERE attrelid = 'Public.Cheap'::regclass AND attnum > 0 ORDER BY attnum",
-      "SELECT array_agg(name ORDER BY price DESC), string_agg(name, ', ' ORDER BY name), array_agg(DISTINCT shop), array_agg(born ORDER BY born NULLS FIRST), array_agg(id) FILTER (WHERE id > 9) FROM items",
-      "SELECT ARRAY(SELECT name FROM items WHERE id <= i.id ORDER BY price DESC), name ~ '^l.*p$', name !~* 'DESK' FROM items i ORDER BY id"})
+  @ValueSource(
+      strings = {
+        "\\d",
+        "\\dt",
+        "\\dm",
+        "\\dv",
+        "\\di",
+        "\\df",
+        "\\dt it*",
+        "\\d items",
+        "\\d public.totals",
+        "\\d cheap",
+        "\\d totals_by_size",
+        "\\d items_pkey",
+        "SELECT column_name, ordinal_position, is_nullable, data_type, character_maximum_length, numeric_precision, numeric_scale, datetime_precision, udt_name FROM information_schema.columns WHERE table_name = 'items' ORDER BY 2",
+        "SELECT constraint_name, column_name, ordinal_position FROM information_schema.key_column_usage WHERE table_schema = 'public' ORDER BY 3",
+        "SELECT indexdef FROM pg_indexes WHERE schemaname = 'public' ORDER BY 1",
+        "SELECT attrelid::regclass, atttypid::regtype FROM pg_attribute WHERE attrelid = 'Public.Cheap'::regclass AND attnum > 0 ORDER BY attnum",
+        "SELECT array_agg(name ORDER BY price DESC), string_agg(name, ', ' ORDER BY name), array_agg(DISTINCT shop), array_agg(born ORDER BY born NULLS FIRST), array_agg(id) FILTER (WHERE id > 9) FROM items",
+        "SELECT ARRAY(SELECT name FROM items WHERE id <= i.id ORDER BY price DESC), name ~ '^l.*p$', name !~* 'DESK' FROM items i ORDER BY id"
+      })
   void psqlShowsWhatItDoesForPostgres(String command) {
     String url = postgres.jdbcUrl().replace("jdbc:", "");
     assertThat(psql(command))
@@ -85,7 +103,8 @@ class DriversTest {
 
   @Test
   void psqlDescribesWhatPostgresDoesNotHave() {
-    psql("CREATE SOURCE events (n int) WITH (connector = 'kafka', brokers = '127.0.0.1:1', topic = 'hidden', format = 'json')");
+    psql(
+        "CREATE SOURCE events (n int) WITH (connector = 'kafka', brokers = '127.0.0.1:1', topic = 'hidden', format = 'json')");
     String source = psql("\\d+ events");
     psql("DROP SOURCE events");
     assertThat(source).contains("n|integer", "Server: kafka").doesNotContain("hidden");
@@ -110,10 +129,13 @@ class DriversTest {
 
   @Test
   void theCatalogIsReadAtTheStatementsEpoch() {
-    String pin = PostgresTools.psql(cluster.sqlPort(0), "CREATE TABLE gone (n int); SELECT pin_epoch(); DROP TABLE gone");
+    String pin =
+        PostgresTools.psql(
+            cluster.sqlPort(0), "CREATE TABLE gone (n int); SELECT pin_epoch(); DROP TABLE gone");
     String query = "SELECT count(*) FROM pg_tables WHERE tablename = 'gone'";
     assertThat(PostgresTools.psql(cluster.sqlPort(1), query)).isEqualTo("0");
-    assertThat(PostgresTools.psql(cluster.sqlPort(1), "SET read_epoch = " + pin + ";" + query)).isEqualTo("1");
+    assertThat(PostgresTools.psql(cluster.sqlPort(1), "SET read_epoch = " + pin + ";" + query))
+        .isEqualTo("1");
   }
 
   @Test
@@ -156,19 +178,28 @@ class DriversTest {
       List<String> lines = new ArrayList<>();
       lines.addAll(lines(about.getSchemas(null, "p%"), "TABLE_SCHEM"));
       lines.addAll(lines(about.getTables(null, "public", "%", null), "TABLE_NAME TABLE_TYPE"));
-      lines.addAll(lines(about.getColumns(null, "public", "%", "%"),
-          "TABLE_NAME COLUMN_NAME DATA_TYPE TYPE_NAME COLUMN_SIZE DECIMAL_DIGITS NULLABLE ORDINAL_POSITION IS_AUTOINCREMENT"));
-      lines.addAll(lines(about.getPrimaryKeys(null, "public", "items"), "COLUMN_NAME KEY_SEQ PK_NAME"));
-      lines.addAll(lines(about.getBestRowIdentifier(null, "public", "items", 0, true), "COLUMN_NAME"));
-      lines.addAll(lines(about.getIndexInfo(null, "public", "totals", false, true),
-          "INDEX_NAME NON_UNIQUE ORDINAL_POSITION COLUMN_NAME ASC_OR_DESC"));
+      lines.addAll(
+          lines(
+              about.getColumns(null, "public", "%", "%"),
+              "TABLE_NAME COLUMN_NAME DATA_TYPE TYPE_NAME COLUMN_SIZE DECIMAL_DIGITS NULLABLE ORDINAL_POSITION IS_AUTOINCREMENT"));
+      lines.addAll(
+          lines(about.getPrimaryKeys(null, "public", "items"), "COLUMN_NAME KEY_SEQ PK_NAME"));
+      lines.addAll(
+          lines(about.getBestRowIdentifier(null, "public", "items", 0, true), "COLUMN_NAME"));
+      lines.addAll(
+          lines(
+              about.getIndexInfo(null, "public", "totals", false, true),
+              "INDEX_NAME NON_UNIQUE ORDINAL_POSITION COLUMN_NAME ASC_OR_DESC"));
       lines.addAll(lines(about.getImportedKeys(null, "public", "items"), "FK_NAME"));
       lines.addAll(lines(about.getFunctions(null, "public", "%"), "FUNCTION_NAME"));
       lines.addAll(lines(about.getProcedures(null, "public", "%"), "PROCEDURE_NAME"));
       lines.addAll(lines(about.getUDTs(null, "public", "x%", null), "TYPE_NAME"));
       lines.addAll(lines(about.getTablePrivileges(null, "public", "nothing"), "PRIVILEGE"));
       lines.add(about.getMaxColumnNameLength() + " " + connection.getSchema());
-      lines.add("" + lines(about.getTypeInfo(), "TYPE_NAME DATA_TYPE").containsAll(List.of("int8 -5", "_text 2003")));
+      lines.add(
+          ""
+              + lines(about.getTypeInfo(), "TYPE_NAME DATA_TYPE")
+                  .containsAll(List.of("int8 -5", "_text 2003")));
       try (ResultSet row = statement.executeQuery("SELECT shelf_life FROM items WHERE id = 1")) {
         row.next();
         lines.add(row.getMetaData().getColumnType(1) + " " + row.getObject(1));

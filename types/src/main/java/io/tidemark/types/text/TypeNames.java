@@ -1,8 +1,8 @@
 package io.tidemark.types.text;
 
-import io.tidemark.types.CatalogType;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.types.CatalogType;
 import io.tidemark.types.SqlType;
 import java.util.Locale;
 import java.util.Optional;

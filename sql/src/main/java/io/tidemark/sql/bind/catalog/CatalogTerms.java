@@ -70,7 +70,8 @@ public final class CatalogTerms {
 
   /** Returns the type, if it is one that only casts may name. */
   public Optional<SqlType> type(TypeContext written) {
-    String name = written.typeName() != null ? written.typeName().getText() : written.name().getText();
+    String name =
+        written.typeName() != null ? written.typeName().getText() : written.name().getText();
     Optional<SqlType> type =
         TEXT_TYPES.contains(name) && isCatalogQuery()
             ? Optional.of(SqlType.TEXT)
@@ -90,8 +91,12 @@ public final class CatalogTerms {
     Expr name = binding.typing().settle(value);
     boolean relation = named.get() == CatalogType.REGCLASS;
     Expr message =
-        call("||", call("||", text(relation ? "relation \"" : "object \""), name), text("\" does not exist"));
-    Expr missing = failure(relation ? SqlState.UNDEFINED_TABLE : SqlState.UNDEFINED_OBJECT, message);
+        call(
+            "||",
+            call("||", text(relation ? "relation \"" : "object \""), name),
+            text("\" does not exist"));
+    Expr missing =
+        failure(relation ? SqlState.UNDEFINED_TABLE : SqlState.UNDEFINED_OBJECT, message);
     Expr number = Terms.cast(name, SqlType.INTEGER);
     Expr otherwise = choose(call("~", name, text("^[0-9]+$")), number, missing);
     return Terms.cast(call("coalesce", idOf(name, named.get()), otherwise), type);
@@ -145,7 +150,9 @@ public final class CatalogTerms {
   }
 
   private static boolean isSameParameter(Expr one, Expr other) {
-    return one instanceof Expr.Parameter a && other instanceof Expr.Parameter b && a.index() == b.index();
+    return one instanceof Expr.Parameter a
+        && other instanceof Expr.Parameter b
+        && a.index() == b.index();
   }
 
   private static @Nullable Expr constant(String name) {
@@ -164,24 +171,39 @@ public final class CatalogTerms {
     Typing typing = binding.typing();
     return switch (name) {
       case "current_schemas" ->
-          choose(typing.condition(first, name), texts(List.of("pg_catalog", "public")), texts(List.of("public")));
-      case "to_regclass" -> Terms.cast(idOf(typing.settle(first), CatalogType.REGCLASS), CatalogType.REGCLASS.type());
-      case "to_regtype" -> Terms.cast(idOf(typing.settle(first), CatalogType.REGTYPE), CatalogType.REGTYPE.type());
-      case "pg_table_is_visible" -> Terms.cast(lookUp(id(first), descriptions.get().visibility()), SqlType.BOOLEAN);
-      case "pg_get_viewdef" -> lookUp(cast(first, CatalogType.REGCLASS.type()), descriptions.get().queries());
+          choose(
+              typing.condition(first, name),
+              texts(List.of("pg_catalog", "public")),
+              texts(List.of("public")));
+      case "to_regclass" ->
+          Terms.cast(idOf(typing.settle(first), CatalogType.REGCLASS), CatalogType.REGCLASS.type());
+      case "to_regtype" ->
+          Terms.cast(idOf(typing.settle(first), CatalogType.REGTYPE), CatalogType.REGTYPE.type());
+      case "pg_table_is_visible" ->
+          Terms.cast(lookUp(id(first), descriptions.get().visibility()), SqlType.BOOLEAN);
+      case "pg_get_viewdef" ->
+          lookUp(cast(first, CatalogType.REGCLASS.type()), descriptions.get().queries());
       case "pg_get_constraintdef" -> lookUp(id(first), descriptions.get().constraints());
       case "pg_get_indexdef" -> {
         Expr column = arguments.size() > 1 ? id(arguments.get(1)) : integer(0);
-        yield lookUp(typing.call("concat_ws", text(" "), id(first), column), descriptions.get().indexes());
+        yield lookUp(
+            typing.call("concat_ws", text(" "), id(first), column), descriptions.get().indexes());
       }
       case "pg_get_userbyid" -> text("tidemark");
       case "pg_encoding_to_char" -> text("UTF8");
       case "pg_type_is_visible", "pg_collation_is_visible", "pg_function_is_visible" -> Exprs.TRUE;
       case "pg_is_other_temp_schema", "pg_relation_is_publishable" -> Exprs.FALSE;
       // There are no comments, defaults, sequences, rules or users' functions to describe.
-      case "obj_description", "col_description", "shobj_description", "pg_get_expr",
-          "pg_get_serial_sequence", "pg_get_statisticsobjdef_columns", "pg_get_ruledef",
-          "pg_get_function_result", "pg_get_function_arguments" -> Exprs.nullOf(SqlType.TEXT);
+      case "obj_description",
+          "col_description",
+          "shobj_description",
+          "pg_get_expr",
+          "pg_get_serial_sequence",
+          "pg_get_statisticsobjdef_columns",
+          "pg_get_ruledef",
+          "pg_get_function_result",
+          "pg_get_function_arguments" ->
+          Exprs.nullOf(SqlType.TEXT);
       default -> isCatalogQuery() ? formatting(name, arguments) : null;
     };
   }
@@ -192,7 +214,10 @@ public final class CatalogTerms {
       case "pg_table_size", "pg_database_size" -> Exprs.nullOf(SqlType.BIGINT);
       case "quote_ident" -> {
         Expr value = binding.typing().settle(arguments.getFirst());
-        yield choose(call("~", value, text("^[a-z_][a-z0-9_]*$")), Terms.cast(value, SqlType.TEXT), quoted(value, "\""));
+        yield choose(
+            call("~", value, text("^[a-z_][a-z0-9_]*$")),
+            Terms.cast(value, SqlType.TEXT),
+            quoted(value, "\""));
       }
       case "quote_literal" -> quoted(binding.typing().settle(arguments.getFirst()), "'");
       case "pg_size_pretty", "json_build_object" -> refusedIfReached(name, arguments);
@@ -203,8 +228,10 @@ public final class CatalogTerms {
   /** Clients apply these to things that are never there, so they give NULL for NULL or fail. */
   private Expr refusedIfReached(String name, List<Expr> arguments) {
     Expr value = binding.typing().settle(arguments.getLast());
-    Expr refusal = failure(SqlState.FEATURE_NOT_SUPPORTED, text("the function " + name + " is not supported"));
-    return choose(Exprs.isNotNull(value), Terms.cast(refusal, SqlType.TEXT), Exprs.nullOf(SqlType.TEXT));
+    Expr refusal =
+        failure(SqlState.FEATURE_NOT_SUPPORTED, text("the function " + name + " is not supported"));
+    return choose(
+        Exprs.isNotNull(value), Terms.cast(refusal, SqlType.TEXT), Exprs.nullOf(SqlType.TEXT));
   }
 
   private static Expr quoted(Expr value, String quote) {
@@ -218,7 +245,9 @@ public final class CatalogTerms {
 
   private Expr idOf(Expr name, CatalogType type) {
     Map<String, Integer> ids = descriptions.get().ids(type);
-    Expr folded = choose(call("like", name, text("%\"%")), Terms.cast(name, SqlType.TEXT), call("lower", name));
+    Expr folded =
+        choose(
+            call("like", name, text("%\"%")), Terms.cast(name, SqlType.TEXT), call("lower", name));
     return Terms.cast(lookUp(folded, ids), SqlType.INTEGER);
   }
 
@@ -227,6 +256,7 @@ public final class CatalogTerms {
   }
 
   private static boolean isText(SqlType type) {
-    return Set.of(SqlType.Kind.TEXT, SqlType.Kind.VARCHAR, SqlType.Kind.UNKNOWN).contains(type.kind());
+    return Set.of(SqlType.Kind.TEXT, SqlType.Kind.VARCHAR, SqlType.Kind.UNKNOWN)
+        .contains(type.kind());
   }
 }

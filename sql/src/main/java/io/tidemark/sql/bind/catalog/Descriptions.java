@@ -33,7 +33,8 @@ final class Descriptions {
     Map<Integer, String> names = new LinkedHashMap<>();
     if (type == CatalogType.REGCLASS) {
       entries.forEach(entry ->
-          names.put(entry.oid(), (entry.isVisible() ? "" : entry.schema() + ".") + quoted(entry.name())));
+          names.put(
+              entry.oid(), (entry.isVisible() ? "" : entry.schema() + ".") + quoted(entry.name())));
     } else {
       ids(type).forEach((name, id) -> names.putIfAbsent(id, name));
     }
@@ -44,14 +45,17 @@ final class Descriptions {
   Map<String, Integer> ids(CatalogType type) {
     Map<String, Integer> ids = new LinkedHashMap<>();
     switch (type) {
-      case REGCLASS -> entries.forEach(entry -> spellings(entry).forEach(name -> ids.put(name, entry.oid())));
+      case REGCLASS ->
+          entries.forEach(entry -> spellings(entry).forEach(name -> ids.put(name, entry.oid())));
       case REGTYPE ->
           CatalogRows.types()
               .forEach((name, known) ->
                   Stream.of(TypeNames.of(known), name, "pg_catalog." + name)
                       .forEach(spelling -> ids.put(spelling, WireType.oidOf(known))));
       case REGNAMESPACE -> ids.putAll(ClassEntry.SCHEMAS);
-      case REGPROC -> Stream.of("array_in", "pg_catalog.array_in").forEach(name -> ids.put(name, CatalogRows.ARRAY_IN));
+      case REGPROC ->
+          Stream.of("array_in", "pg_catalog.array_in")
+              .forEach(name -> ids.put(name, CatalogRows.ARRAY_IN));
       case OID, INT2VECTOR -> {}
     }
     return ids;
@@ -65,9 +69,12 @@ final class Descriptions {
   Map<Integer, String> queries() {
     Map<Integer, String> queries = new LinkedHashMap<>();
     for (ClassEntry entry : entries) {
-      if (!entry.isIndex() && entry.table() instanceof Relation.Derived view && !entry.schema().equals("tidemark")) {
+      if (!entry.isIndex()
+          && entry.table() instanceof Relation.Derived view
+          && !entry.schema().equals("tidemark")) {
         String sql = view.definition().sql();
-        QueryContext query = ScriptParser.parse(sql).getFirst().definition().getChild(QueryContext.class, 0);
+        QueryContext query =
+            ScriptParser.parse(sql).getFirst().definition().getChild(QueryContext.class, 0);
         queries.put(entry.oid(), ScriptParser.sourceOf(query, sql) + ";");
       }
     }
@@ -96,7 +103,9 @@ final class Descriptions {
   Map<Integer, String> constraints() {
     return entries.stream()
         .filter(ClassEntry::isPrimaryKey)
-        .collect(Collectors.toMap(ClassEntry::constraintOid, index -> "PRIMARY KEY (" + key(index) + ")"));
+        .collect(
+            Collectors.toMap(
+                ClassEntry::constraintOid, index -> "PRIMARY KEY (" + key(index) + ")"));
   }
 
   private static String key(ClassEntry index) {
@@ -109,13 +118,15 @@ final class Descriptions {
 
   private static String direction(SortKey part) {
     String nulls = part.nullsFirst() ? " NULLS FIRST" : " NULLS LAST";
-    return (part.descending() ? " DESC" : "") + (part.descending() == part.nullsFirst() ? "" : nulls);
+    return (part.descending() ? " DESC" : "")
+        + (part.descending() == part.nullsFirst() ? "" : nulls);
   }
 
   private static Stream<String> spellings(ClassEntry entry) {
     return Stream.of(entry.schema() + ".", inQuotes(entry.schema()) + ".", "")
         .filter(schema -> !schema.isEmpty() || entry.isVisible())
-        .flatMap(schema -> Stream.of(schema + quoted(entry.name()), schema + inQuotes(entry.name())));
+        .flatMap(
+            schema -> Stream.of(schema + quoted(entry.name()), schema + inQuotes(entry.name())));
   }
 
   private static String quoted(String name) {

@@ -51,7 +51,8 @@ public final class Recursion {
         || !(table.query().setExpression() instanceof SetOperationContext union)
         || !union.operator.getText().equals("union")
         || union.all == null
-        || Trees.getDescendants(union.setExpression(1)).stream().noneMatch(node -> names(node, table))) {
+        || Trees.getDescendants(union.setExpression(1)).stream()
+            .noneMatch(node -> names(node, table))) {
       throw SqlException.unsupported("WITH RECURSIVE");
     }
     Integer step = current.get(table);
@@ -59,7 +60,8 @@ public final class Recursion {
   }
 
   private static boolean names(ParseTree node, CommonTableContext table) {
-    return node instanceof NamedTableContext named && named.qualifiedName().getText().equals(table.name().getText());
+    return node instanceof NamedTableContext named
+        && named.qualifiedName().getText().equals(table.name().getText());
   }
 
   private BoundQuery whole(CommonTableContext table, Scope scope) {
@@ -72,15 +74,26 @@ public final class Recursion {
     ColumnRef count = binding.ids().next(SqlType.BIGINT);
     Node check =
         new Node.Filter(
-            new Node.Aggregate(step(2, table, scope).node(), List.of(), Map.of(count, Node.Aggregation.COUNT_ROWS)),
-            List.of(Terms.call(">", Terms.atMost(count, 0, "WITH RECURSIVE of several steps"), Terms.integer(0))));
+            new Node.Aggregate(
+                step(2, table, scope).node(),
+                List.of(),
+                Map.of(count, Node.Aggregation.COUNT_ROWS)),
+            List.of(
+                Terms.call(
+                    ">",
+                    Terms.atMost(count, 0, "WITH RECURSIVE of several steps"),
+                    Terms.integer(0))));
     List<ColumnRef> columns = binding.ids().next(types);
     List<Node.Branch> branches =
         List.of(
             new Node.Branch(first.node(), first.values()),
-            new Node.Branch(second.node(), Streams.zip(second.values().stream(), types.stream(), binding.typing()::implicit).toList()),
+            new Node.Branch(
+                second.node(),
+                Streams.zip(second.values().stream(), types.stream(), binding.typing()::implicit)
+                    .toList()),
             new Node.Branch(check, types.stream().map(Exprs::nullOf).toList()));
-    return new BoundQuery(new Node.Union(branches, columns), Output.withValues(first.outputs(), columns));
+    return new BoundQuery(
+        new Node.Union(branches, columns), Output.withValues(first.outputs(), columns));
   }
 
   private BoundQuery step(int number, CommonTableContext table, Scope scope) {

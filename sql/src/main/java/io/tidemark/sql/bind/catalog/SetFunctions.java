@@ -36,7 +36,8 @@ import org.antlr.v4.runtime.tree.ParseTree;
  */
 public final class SetFunctions {
   private static final int MAX_ELEMENTS = 64;
-  private static final Set<String> IN_SELECT_LIST = Set.of("unnest", "generate_subscripts", "_pg_expandarray");
+  private static final Set<String> IN_SELECT_LIST =
+      Set.of("unnest", "generate_subscripts", "_pg_expandarray");
 
   /** The name of both the table and the column that hold a select list's position in its arrays. */
   private static final String POSITION = "(position)";
@@ -47,7 +48,8 @@ public final class SetFunctions {
   public record Expanded(Node node, Namespace names) {}
 
   /** Binds a call in FROM, if it is of such a function. One column is named {@code alias}. */
-  public static Optional<BoundQuery> inFrom(String name, List<Expr> arguments, String alias, Binding binding) {
+  public static Optional<BoundQuery> inFrom(
+      String name, List<Expr> arguments, String alias, Binding binding) {
     if (!binding.catalogTerms().isCatalogQuery()) {
       return Optional.empty();
     }
@@ -56,14 +58,21 @@ public final class SetFunctions {
         switch (name + "/" + arguments.size()) {
           case "unnest/1" ->
               new BoundQuery(
-                  upTo(binding.typing().call("cardinality", arguments), positions(position), position),
+                  upTo(
+                      binding.typing().call("cardinality", arguments),
+                      positions(position),
+                      position),
                   List.of(new Output(alias, call("[]", arguments.getFirst(), position))));
           case "generate_series/2" -> {
             Expr before = binding.typing().call("-", arguments.getFirst(), integer(1));
-            yield Exprs.columns(arguments).isEmpty() && arguments.stream().allMatch(Exprs::isConstant)
+            yield Exprs.columns(arguments).isEmpty()
+                    && arguments.stream().allMatch(Exprs::isConstant)
                 ? null
                 : new BoundQuery(
-                    upTo(binding.typing().call("-", arguments.getLast(), before), positions(position), position),
+                    upTo(
+                        binding.typing().call("-", arguments.getLast(), before),
+                        positions(position),
+                        position),
                     List.of(new Output(alias, call("+", before, position))));
           }
           // The catalog shows no options.
@@ -80,7 +89,10 @@ public final class SetFunctions {
 
   /** Prepares a FROM clause for the calls in its select list, which all advance together. */
   public static Expanded expand(
-      Expanded from, SelectContext select, Function<ExpressionContext, Expr> bind, Binding binding) {
+      Expanded from,
+      SelectContext select,
+      Function<ExpressionContext, Expr> bind,
+      Binding binding) {
     List<CallContext> calls = new ArrayList<>();
     select.target().forEach(target -> findCalls(target, calls));
     if (calls.isEmpty() || select.groupBy != null || !binding.catalogTerms().isCatalogQuery()) {
@@ -88,12 +100,17 @@ public final class SetFunctions {
     }
     List<Expr> lengths =
         calls.stream()
-            .<Expr>map(call -> binding.typing().call("cardinality", bind.apply(call.expressions().expression(0))))
+            .<Expr>map(call ->
+                binding.typing().call("cardinality", bind.apply(call.expressions().expression(0))))
             .toList();
     ColumnRef position = binding.ids().next(SqlType.INTEGER);
-    Namespace.Table hidden = new Namespace.Table(POSITION, List.of(new Output(POSITION, position)), List.of());
+    Namespace.Table hidden =
+        new Namespace.Table(POSITION, List.of(new Output(POSITION, position)), List.of());
     return new Expanded(
-        upTo(Functions.call("greatest", lengths), Nodes.cross(from.node(), positions(position)), position),
+        upTo(
+            Functions.call("greatest", lengths),
+            Nodes.cross(from.node(), positions(position)),
+            position),
         from.names().plus(new Namespace(List.of(hidden), List.of())));
   }
 
@@ -110,7 +127,8 @@ public final class SetFunctions {
 
   /** Binds a subscript, which for an int2vector starts at 0. */
   public static Expr subscript(Expr array, Expr index, Typing typing) {
-    return typing.call("[]", array, startsAtZero(array) ? typing.call("+", index, integer(1)) : index);
+    return typing.call(
+        "[]", array, startsAtZero(array) ? typing.call("+", index, integer(1)) : index);
   }
 
   /** Binds a field of what {@code _pg_expandarray} returns, which here is an array of the two. */
@@ -152,11 +170,13 @@ public final class SetFunctions {
 
   private static Node positions(ColumnRef position) {
     return new Node.Values(
-        IntStream.rangeClosed(1, MAX_ELEMENTS).mapToObj(i -> List.of(integer(i))).toList(), List.of(position));
+        IntStream.rangeClosed(1, MAX_ELEMENTS).mapToObj(i -> List.of(integer(i))).toList(),
+        List.of(position));
   }
 
   private static Node upTo(Expr last, Node rows, ColumnRef position) {
-    Expr checked = Terms.atMost(last, MAX_ELEMENTS, "a function that returns over " + MAX_ELEMENTS + " rows");
+    Expr checked =
+        Terms.atMost(last, MAX_ELEMENTS, "a function that returns over " + MAX_ELEMENTS + " rows");
     return new Node.Filter(rows, List.of(call("<=", position, checked)));
   }
 }

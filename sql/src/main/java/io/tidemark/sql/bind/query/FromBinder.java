@@ -1,7 +1,5 @@
 package io.tidemark.sql.bind.query;
 
-import io.tidemark.sql.grammar.SqlParser.SelectContext;
-import io.tidemark.sql.bind.catalog.SetFunctions;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Expr;
@@ -16,6 +14,7 @@ import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Namespace;
 import io.tidemark.sql.bind.Output;
 import io.tidemark.sql.bind.Scope;
+import io.tidemark.sql.bind.catalog.SetFunctions;
 import io.tidemark.sql.bind.scalar.Clause;
 import io.tidemark.sql.grammar.SqlParser.AliasContext;
 import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
@@ -26,6 +25,7 @@ import io.tidemark.sql.grammar.SqlParser.JoinContext;
 import io.tidemark.sql.grammar.SqlParser.NamedTableContext;
 import io.tidemark.sql.grammar.SqlParser.NestedJoinContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
+import io.tidemark.sql.grammar.SqlParser.SelectContext;
 import io.tidemark.sql.grammar.SqlParser.TableFunctionContext;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Node;
@@ -62,7 +62,8 @@ final class FromBinder {
         SetFunctions.expand(
             new SetFunctions.Expanded(from.node(), from.names()),
             select,
-            queries.expressions(scope.nest(from.names()), Clause.plain("set-returning calls"))::bind,
+            queries.expressions(scope.nest(from.names()), Clause.plain("set-returning calls"))
+                ::bind,
             binding);
     return new Bound(expanded.node(), expanded.names());
   }

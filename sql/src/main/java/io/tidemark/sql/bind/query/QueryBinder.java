@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.query;
 
-import io.tidemark.sql.bind.catalog.Recursion;
 import com.google.common.base.Ascii;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
@@ -11,6 +10,7 @@ import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Namespace;
 import io.tidemark.sql.bind.Output;
 import io.tidemark.sql.bind.Scope;
+import io.tidemark.sql.bind.catalog.Recursion;
 import io.tidemark.sql.bind.scalar.Clause;
 import io.tidemark.sql.bind.scalar.ExpressionBinder;
 import io.tidemark.sql.grammar.SqlParser.CommonTableContext;
@@ -86,7 +86,10 @@ public final class QueryBinder {
   }
 
   BoundQuery commonTable(CommonTableContext table, Scope scope) {
-    BoundQuery query = recursion.bind(table, scope).orElseGet(() -> bind(table.query(), scope).materialized(binding));
+    BoundQuery query =
+        recursion
+            .bind(table, scope)
+            .orElseGet(() -> bind(table.query(), scope).materialized(binding));
     return new BoundQuery(
         query.node(),
         Output.renamed(query.outputs(), Names.of(table.nameList()), table.name().getText()));

@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.scalar;
 
-import io.tidemark.sql.bind.catalog.SetFunctions;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import io.tidemark.plan.Expr;
@@ -9,6 +8,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Typing;
+import io.tidemark.sql.bind.catalog.SetFunctions;
 import io.tidemark.sql.grammar.SqlParser.CallContext;
 import io.tidemark.sql.grammar.SqlParser.ExtractContext;
 import io.tidemark.sql.grammar.SqlParser.FunctionNameContext;
@@ -108,7 +108,8 @@ final class CallBinder {
 
   private static void checkSchema(@Nullable QualifiedNameContext name) {
     if (name != null && !name.label().isEmpty()) {
-      if (name.label().size() > 1 || !Set.of("pg_catalog", "information_schema").contains(name.name().getText())) {
+      if (name.label().size() > 1
+          || !Set.of("pg_catalog", "information_schema").contains(name.name().getText())) {
         throw Errors.of(SqlState.UNDEFINED_FUNCTION, "function %s does not exist", name.getText());
       }
     }

@@ -19,7 +19,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Binds {@code array_agg}, {@code string_agg} and {@code ARRAY(subquery)}, which only queries have. */
+/**
+ * Binds {@code array_agg}, {@code string_agg} and {@code ARRAY(subquery)}, which only queries have.
+ */
 final class Collecting {
   static final Set<String> AGGREGATES = Set.of("array_agg", "string_agg");
 
@@ -36,29 +38,46 @@ final class Collecting {
     typing = binding.typing();
   }
 
-  Expr aggregate(String name, List<Expr> arguments, List<SortItem> order, boolean distinct, @Nullable Expr filter, Aggregates into) {
+  Expr aggregate(
+      String name,
+      List<Expr> arguments,
+      List<SortItem> order,
+      boolean distinct,
+      @Nullable Expr filter,
+      Aggregates into) {
     boolean joins = name.equals("string_agg");
     if (arguments.size() != (joins ? 2 : 1)) {
       throw Aggregates.undefined(name, arguments);
     }
-    Expr value = joins ? typing.implicit(arguments.getFirst(), SqlType.TEXT) : typing.settle(arguments.getFirst());
+    Expr value =
+        joins
+            ? typing.implicit(arguments.getFirst(), SqlType.TEXT)
+            : typing.settle(arguments.getFirst());
     if (distinct && !SortItem.values(order).stream().allMatch(arguments::contains)) {
       throw Errors.of(
           SqlState.INVALID_COLUMN_REFERENCE,
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
-    Expr item = item(value, distinct && order.isEmpty() ? List.of(new SortItem(value, false, false)) : order);
+    Expr item =
+        item(
+            value,
+            distinct && order.isEmpty() ? List.of(new SortItem(value, false, false)) : order);
     if (!joins) {
-      Expr texts = into.add(new Node.Aggregation(AggregateCall.Function.COLLECT, item, distinct, filter), TEXTS);
+      Expr texts =
+          into.add(
+              new Node.Aggregation(AggregateCall.Function.COLLECT, item, distinct, filter), TEXTS);
       return typing.cast(texts, SqlType.arrayOf(value.type()));
     }
     if (!Exprs.columnUses(arguments.getLast()).isEmpty()) {
       throw SqlException.unsupported("string_agg with a delimiter that varies");
     }
-    Expr present = Exprs.and(Exprs.concat(Stream.ofNullable(filter).toList(), List.of(Exprs.isNotNull(value))));
+    Expr present =
+        Exprs.and(
+            Exprs.concat(Stream.ofNullable(filter).toList(), List.of(Exprs.isNotNull(value))));
     return typing.call(
         "array_to_string",
-        into.add(new Node.Aggregation(AggregateCall.Function.COLLECT, item, distinct, present), TEXTS),
+        into.add(
+            new Node.Aggregation(AggregateCall.Function.COLLECT, item, distinct, present), TEXTS),
         Exprs.coalesce(typing.implicit(arguments.getLast(), SqlType.TEXT), text("")));
   }
 
@@ -66,13 +85,17 @@ final class Collecting {
     Node sorted = query.node() instanceof Node.Extend extend ? extend.input() : query.node();
     List<SortItem> order =
         sorted instanceof Node.Sort sort
-            ? sort.order().stream().map(key -> new SortItem(key.column(), key.descending(), key.nullsFirst())).toList()
+            ? sort.order().stream()
+                .map(key -> new SortItem(key.column(), key.descending(), key.nullsFirst()))
+                .toList()
             : List.of();
     Expr value = query.values().getFirst();
     ColumnRef texts = binding.ids().next(TEXTS);
     Node row =
         new Node.Aggregate(
-            query.node(), List.of(), Map.of(texts, Node.Aggregation.of(AggregateCall.Function.COLLECT, item(value, order))));
+            query.node(),
+            List.of(),
+            Map.of(texts, Node.Aggregation.of(AggregateCall.Function.COLLECT, item(value, order))));
     return typing.cast(
         Exprs.coalesce(binding.subqueries().scalar(row, texts), new Expr.Literal("{}", TEXTS)),
         SqlType.arrayOf(value.type()));
@@ -85,7 +108,12 @@ final class Collecting {
     }
     List<Expr> parts = new ArrayList<>();
     for (SortItem key : order) {
-      parts.add(typing.call("(sort key)", key.value(), Exprs.bool(key.descending()), Exprs.bool(key.nullsFirst())));
+      parts.add(
+          typing.call(
+              "(sort key)",
+              key.value(),
+              Exprs.bool(key.descending()),
+              Exprs.bool(key.nullsFirst())));
     }
     parts.add(typing.call("||", text(" "), typing.cast(value, SqlType.TEXT)));
     return typing.call("concat", parts);

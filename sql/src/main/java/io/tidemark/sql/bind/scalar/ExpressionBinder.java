@@ -1,7 +1,5 @@
 package io.tidemark.sql.bind.scalar;
 
-import io.tidemark.sql.grammar.SqlParser.ArraySubqueryContext;
-import io.tidemark.sql.bind.catalog.SetFunctions;
 import com.google.common.primitives.Longs;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.Binding;
@@ -11,8 +9,10 @@ import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.TypeBinder;
 import io.tidemark.sql.bind.Typing;
+import io.tidemark.sql.bind.catalog.SetFunctions;
 import io.tidemark.sql.grammar.SqlParser;
 import io.tidemark.sql.grammar.SqlParser.ArrayContext;
+import io.tidemark.sql.grammar.SqlParser.ArraySubqueryContext;
 import io.tidemark.sql.grammar.SqlParser.AtTimeZoneContext;
 import io.tidemark.sql.grammar.SqlParser.AtomContext;
 import io.tidemark.sql.grammar.SqlParser.CaseContext;
@@ -125,7 +125,9 @@ public final class ExpressionBinder {
               .map(ExpressionBinder::number)
               .orElseGet(() -> typing.call(prefix.operator.getText(), bind(prefix.value())));
       case InfixContext infix ->
-          binding.catalogTerms().infix(infix.operator.getText(), bind(infix.value(0)), bind(infix.value(1)));
+          binding
+              .catalogTerms()
+              .infix(infix.operator.getText(), bind(infix.value(0)), bind(infix.value(1)));
       case AtTimeZoneContext at ->
           new CallBinder(this).atTimeZone(bind(at.value(0)), bind(at.value(1)));
       case CollateContext collate -> collate(collate);

@@ -1,17 +1,10 @@
 package io.tidemark.sql.bind.scalar;
 
-import java.util.Objects;
-import io.tidemark.types.CatalogType;
-import io.tidemark.types.WireType;
-import io.tidemark.sql.grammar.SqlParser.TypeContext;
-import io.tidemark.sql.grammar.SqlParser.ArraySubqueryContext;
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.base.Ascii;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.TypeBinder;
 import io.tidemark.sql.grammar.SqlParser.ArrayContext;
+import io.tidemark.sql.grammar.SqlParser.ArraySubqueryContext;
 import io.tidemark.sql.grammar.SqlParser.AtTimeZoneContext;
 import io.tidemark.sql.grammar.SqlParser.CallContext;
 import io.tidemark.sql.grammar.SqlParser.CaseContext;
@@ -28,9 +21,13 @@ import io.tidemark.sql.grammar.SqlParser.SessionValueContext;
 import io.tidemark.sql.grammar.SqlParser.SubscriptContext;
 import io.tidemark.sql.grammar.SqlParser.SubstringContext;
 import io.tidemark.sql.grammar.SqlParser.TrimContext;
+import io.tidemark.sql.grammar.SqlParser.TypeContext;
 import io.tidemark.sql.grammar.SqlParser.TypecastContext;
 import io.tidemark.sql.grammar.SqlParser.TypedLiteralContext;
+import io.tidemark.types.CatalogType;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.WireType;
+import java.util.Objects;
 import java.util.Optional;
 import org.antlr.v4.runtime.ParserRuleContext;
 
@@ -59,7 +56,7 @@ public final class OutputNames {
       case SessionValueContext _,
           ExistsContext _,
           ArrayContext _,
- ArraySubqueryContext _,
+          ArraySubqueryContext _,
           ExtractContext _,
           PositionContext _,
           SubstringContext _ ->
@@ -86,6 +83,8 @@ public final class OutputNames {
 
   private static String internalName(SqlType type) {
     SqlType scalar = Objects.requireNonNullElse(type.element(), type);
-    return CatalogType.of(scalar).map(CatalogType::sqlName).orElse(WireType.of(scalar).internalName());
+    return CatalogType.of(scalar)
+        .map(CatalogType::sqlName)
+        .orElse(WireType.of(scalar).internalName());
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.sql.grammar.SqlParser.ReleaseAllContext;
 import com.google.common.base.Ascii;
 import io.tidemark.plan.Statement;
 import io.tidemark.sql.bind.Errors;
@@ -9,8 +8,10 @@ import io.tidemark.sql.grammar.SqlParser.CommitContext;
 import io.tidemark.sql.grammar.SqlParser.DeallocateContext;
 import io.tidemark.sql.grammar.SqlParser.DiscardContext;
 import io.tidemark.sql.grammar.SqlParser.OptionValueContext;
+import io.tidemark.sql.grammar.SqlParser.ReleaseAllContext;
 import io.tidemark.sql.grammar.SqlParser.ResetContext;
 import io.tidemark.sql.grammar.SqlParser.RollbackContext;
+import io.tidemark.sql.grammar.SqlParser.SavepointContext;
 import io.tidemark.sql.grammar.SqlParser.SessionContext;
 import io.tidemark.sql.grammar.SqlParser.SetContext;
 import io.tidemark.sql.grammar.SqlParser.SetDefaultModesContext;
@@ -46,9 +47,12 @@ final class SessionBinder {
           new Statement.Show(show.all != null ? "all" : nameOf(show.variable()));
       case DeallocateContext deallocate ->
           new Statement.Deallocate(deallocate.name() == null ? null : deallocate.name().getText());
+      case SavepointContext point ->
+          new Statement.Savepoint(point.name().getText(), point.release != null);
       case DiscardContext _ -> new Statement.DiscardAll();
       case ReleaseAllContext release ->
-          new Statement.Nothing(release.getStart().getText().equals("close") ? "CLOSE CURSOR ALL" : "UNLISTEN");
+          new Statement.Nothing(
+              release.getStart().getText().equals("close") ? "CLOSE CURSOR ALL" : "UNLISTEN");
       default -> throw Errors.unknownRule(session);
     };
   }

@@ -1,13 +1,12 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.sql.bind.Output;
-import io.tidemark.plan.Expr;
-import java.util.List;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.Statement;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Output;
 import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.query.QueryBinder;
@@ -19,6 +18,7 @@ import io.tidemark.sql.grammar.SqlParser.SessionContext;
 import io.tidemark.sql.grammar.SqlParser.StatementContext;
 import io.tidemark.sql.grammar.SqlParser.WriteContext;
 import io.tidemark.sql.optimize.Optimizer;
+import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
 
 /** Binds any statement. */
