@@ -60,9 +60,9 @@ public final class MainJob {
     load.seconds = Math.max(load.seconds, seconds);
   }
 
-  /** Has Kafka keep events for this much longer. */
-  public void retainLonger(int seconds) {
-    load.retentionSeconds += seconds;
+  /** Lengthens the warm-up if it is shorter. */
+  public void warmUpAtLeast(int seconds) {
+    load.warmupSeconds = Math.max(load.warmupSeconds, seconds);
   }
 
   public void useGenerator() {

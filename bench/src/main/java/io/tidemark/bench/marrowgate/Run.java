@@ -1,5 +1,6 @@
 package io.tidemark.bench.marrowgate;
 
+import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.bench.check.Checker;
 import io.tidemark.bench.check.HeldEpoch;
 import io.tidemark.bench.check.Verdict;
@@ -50,8 +51,11 @@ final class Run {
   Outcome call() throws SQLException, InterruptedException, ExecutionException {
     Duration backlogAge = Duration.ofMillis(Math.ceilDiv(options.backlog * 1000, options.rate));
     if (!options.generator) {
-      EventLoad.createTopics(
-          testbed.brokers(), PARTITIONS, backlogAge.plusSeconds(options.retentionSeconds));
+      for (EventStream stream : EventStream.values()) {
+        Duration retention =
+            scenario.retention(stream, backlogAge.plusSeconds(options.retentionSeconds));
+        EventLoad.createTopics(testbed.brokers(), List.of(stream.sqlName()), PARTITIONS, retention);
+      }
       execute(Scripts.sources(testbed.brokers()));
       if (options.backlog == 0) {
         execute(Scripts.views());

@@ -1,5 +1,7 @@
 package io.tidemark.bench.marrowgate;
 
+import io.tidemark.connectors.marketplace.EventStream;
+import java.time.Duration;
 import io.tidemark.bench.load.Answer;
 import io.tidemark.bench.watch.Auditor;
 import io.tidemark.bench.watch.Sighting;
@@ -29,6 +31,11 @@ public interface Scenario {
 
   /** Is called only if the job started the cluster itself. */
   default void clusterStarted(LocalCluster cluster) {}
+
+  /** Returns how long Kafka is to keep a stream's events. */
+  default Duration retention(EventStream stream, Duration usual) {
+    return usual;
+  }
 
   /** Returns the marketplace whose events the job is to use. */
   default Marketplace shape(Marketplace usual) {

@@ -1,5 +1,6 @@
 package io.tidemark.bench.overload;
 
+import io.tidemark.connectors.marketplace.EventStream;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.bench.failover.Meter;
@@ -93,6 +94,14 @@ final class Monitor implements Scenario {
             .filter(argument -> argument.startsWith(BUDGET_OPTION))
             .mapToLong(argument -> Long.parseLong(argument.substring(BUDGET_OPTION.length())))
             .sum();
+  }
+
+  @Override
+  public Duration retention(EventStream stream, Duration usual) {
+    return troubles.stream()
+        .map(trouble -> trouble.retention(stream, usual))
+        .max(Duration::compareTo)
+        .orElse(usual);
   }
 
   @Override

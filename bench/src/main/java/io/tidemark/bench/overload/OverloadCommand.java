@@ -1,5 +1,8 @@
 package io.tidemark.bench.overload;
 
+import io.tidemark.connectors.marketplace.EventStream;
+import io.tidemark.connectors.marketplace.Schedule;
+import java.util.EnumSet;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.bench.marrowgate.MainJob;
@@ -37,16 +40,19 @@ public final class OverloadCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "SCENARIO",
-      description = "replay, hot-key, hot-shard, slow-node, spike, all-at-once, flood or pins.")
+      description = "replay, hot-key, hot-shard, slow-node, spike, all-at-once, flood, pins or reprocess.")
   private String name = "";
 
   @Option(names = "--plot", paramLabel = "FILE", description = "Default: SCENARIO.svg.")
   private @Nullable Path plot;
 
+  @Option(names = "--timeline", paramLabel = "FILE", description = "Writes the plot's figures as CSV.")
+  private @Nullable Path timelineFile;
+
   @Option(
       names = "--replay",
       paramLabel = "EVENTS",
-      description = "replay: the backlog. Default: 200000000.")
+      description = "replay: the backlog. reprocess: the orders of history. Default: 200000000.")
   private long backlog = 200_000_000;
 
   @Option(
@@ -67,6 +73,19 @@ public final class OverloadCommand implements Callable<Integer> {
       paramLabel = "SECONDS",
       description = "pins: how long each is held. Default: 660.")
   private int holdSeconds = 660;
+
+  @Option(
+      names = "--kills",
+      split = ",",
+      paramLabel = "KILL",
+      description = "reprocess: two or more of ${COMPLETION-CANDIDATES}, one for each replacement. Default: all but NONE.")
+  private List<Reprocess.Kill> kills = List.copyOf(EnumSet.complementOf(EnumSet.of(Reprocess.Kill.NONE)));
+
+  @Option(
+      names = "--round",
+      paramLabel = "SECONDS",
+      description = "reprocess: the time from one replacement to the next. Default: 90.")
+  private int roundSeconds = 90;
 
   @Mixin private MainJob job = new MainJob();
 
@@ -96,6 +115,9 @@ public final class OverloadCommand implements Callable<Integer> {
         file,
         Plot.of(
             name + " at " + job.rate() + " events a second", timeline, monitor.troubleMillis()));
+    if (timelineFile != null) {
+      Files.write(timelineFile, timeline.csv());
+    }
     List<Target> targets = new ArrayList<>(script.judge.judge(timeline, monitor.troubleMillis()));
     targets.addAll(monitor.judgeNodes());
     System.out.printf("%nTargets of %s, which is plotted in %s%n", name, file);
@@ -118,6 +140,7 @@ public final class OverloadCommand implements Callable<Integer> {
           case "all-at-once" -> allAtOnce();
           case "flood" -> flood();
           case "pins" -> pins();
+          case "reprocess" -> reprocess();
           default -> null;
         };
     job.require(script != null, "there is no scenario " + name);
@@ -131,7 +154,6 @@ public final class OverloadCommand implements Callable<Integer> {
 
   private Script replay() {
     int pauseSeconds = Math.toIntExact(Math.ceilDiv(backlog, job.rate()));
-    job.retainLonger(pauseSeconds);
     Replay replay = new Replay(Duration.ofSeconds(pauseSeconds));
     return new Script(
         pauseSeconds + backlog / Replay.TARGET_EVENTS_PER_SECOND + AFTERMATH_SECONDS,
@@ -179,6 +201,15 @@ public final class OverloadCommand implements Callable<Integer> {
                     "throughput", timeline.after(start).eventsPerSecond(), least, "events/s"),
                 timeline.after(start).commitsEvery(REGULAR_COMMIT_MILLIS)),
         List.of());
+  }
+
+  private Script reprocess() {
+    job.require(kills.size() > 1 && roundSeconds > 0, "give two or more --kills, and a positive --round");
+    long dueMillis = new Schedule(0, job.rate(), 1).dueMillis(EventStream.ORDERS, 0, backlog);
+ job.warmUpAtLeast(Math.toIntExact(dueMillis / 1000));
+    Reprocess reprocess = new Reprocess(kills, Duration.ofSeconds(roundSeconds));
+    return new Script(
+        (long) kills.size() * roundSeconds, (timeline, _) -> reprocess.judge(timeline), List.of(reprocess));
   }
 
   private Script pins() {

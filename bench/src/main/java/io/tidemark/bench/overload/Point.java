@@ -1,5 +1,7 @@
 package io.tidemark.bench.overload;
 
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import io.tidemark.bench.failover.Second;
 import io.tidemark.bench.watch.StorageWatcher;
 import org.HdrHistogram.Histogram;
@@ -21,6 +23,17 @@ record Point(
     long failed,
     long memoryBytes,
     StorageWatcher.Stored stored) {
+  static final String CSV_HEADER =
+      "unix_ms,stall_ms,lag_ms,events,answered,p99_us,refused,failed,memory_bytes,disk_bytes";
+
+  String csv() {
+    return LongStream.of(
+            millis(), worst.stallMillis(), worst.lagMillis(), events, answered.getTotalCount(),
+            answered.getValueAtPercentile(99), refused, failed, memoryBytes, stored.diskBytes())
+        .mapToObj(Long::toString)
+        .collect(Collectors.joining(","));
+  }
+
   long millis() {
     return worst.endMillis();
   }

@@ -1,5 +1,6 @@
 package io.tidemark.bench.overload;
 
+import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.bench.load.Scripts;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -18,6 +19,11 @@ final class Replay implements Trouble {
 
   Replay(Duration pause) {
     this.pause = pause;
+  }
+
+  @Override
+  public Duration retention(EventStream stream, Duration usual) {
+    return usual.plus(pause);
   }
 
   @Override

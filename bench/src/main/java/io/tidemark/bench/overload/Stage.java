@@ -1,5 +1,8 @@
 package io.tidemark.bench.overload;
 
+import io.tidemark.bench.load.Scripts;
+import java.sql.SQLException;
+import java.sql.Connection;
 import io.tidemark.bench.load.QueryLoad;
 import io.tidemark.bench.marrowgate.Scenario;
 import io.tidemark.testkit.LocalCluster;
@@ -39,11 +42,28 @@ record Stage(
     return cluster.map(local -> local.members().getLast().pid()).orElse(OptionalLong.empty());
   }
 
-  /** Kills a node and starts it again a little later, or asks the operator to. */
+  /** Returns the number of the local node that leads, or of one that does not. */
+  int nodeThatLeads(boolean leading) throws SQLException {
+    if (cluster.isEmpty()) {
+      return 0;
+    }
+    try (Connection connection = cluster.get().connect(0)) {
+      String name =
+          Scripts.value(connection, "SELECT max(name) FROM tidemark.nodes WHERE is_leader = " + leading);
+      return cluster.get().members().stream().map(LocalCluster.Member::name).toList().indexOf(name);
+    }
+  }
+
+  /** Kills the last node and starts it again a little later, or asks the operator to. */
   void killAndRestart() throws InterruptedException {
-    announce(cluster.isPresent() ? "Killing the last node" : "Kill a worker now");
+    killAndRestart(cluster.map(local -> local.members().size() - 1).orElse(0), "a worker");
+  }
+
+  /** Does the same to the node with this number. */
+  void killAndRestart(int node, String role) throws InterruptedException {
+    announce((cluster.isPresent() ? "Killing %s" : "Kill %s now").formatted(role));
     if (cluster.isPresent()) {
-      cluster.get().kill(cluster.get().members().size() - 1);
+      cluster.get().kill(node);
       Thread.sleep(AWAY);
       cluster.get().restart();
     }

@@ -1,5 +1,6 @@
 package io.tidemark.bench.overload;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.HdrHistogram.Histogram;
@@ -41,6 +42,10 @@ record Timeline(List<Point> points) {
     Histogram all = new Histogram(2);
     points.forEach(point -> all.add(point.answered()));
     return all.getValueAtPercentile(99) / 1e3;
+  }
+
+  List<String> csv() {
+    return Stream.concat(Stream.of(Point.CSV_HEADER), points.stream().map(Point::csv)).toList();
   }
 
   Target staysFresh() {

@@ -1,5 +1,7 @@
 package io.tidemark.bench.overload;
 
+import io.tidemark.connectors.marketplace.EventStream;
+import java.time.Duration;
 import io.tidemark.bench.marrowgate.Scenario;
 import io.tidemark.connectors.marketplace.Marketplace;
 import java.util.List;
@@ -8,6 +10,11 @@ import java.util.List;
 interface Trouble {
   /** Returns the marketplace that the run is to use, if the trouble starts at that instant. */
   default Marketplace shape(Marketplace usual, long startMillis) {
+    return usual;
+  }
+
+  /** Returns how long Kafka is to keep a stream's events. */
+  default Duration retention(EventStream stream, Duration usual) {
     return usual;
   }
 
