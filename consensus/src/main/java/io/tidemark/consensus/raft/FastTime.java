@@ -1,5 +1,6 @@
 package io.tidemark.consensus.raft;
 
+import java.util.function.BooleanSupplier;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -16,14 +17,19 @@ final class FastTime extends java.time.Clock {
 
   private static final long MAX_STEP_NANOS = Duration.ofMillis(150).toNanos();
 
+  /** How much sooner a voter gives up on a leader whose port takes no connections. */
+  private static final int HURRY = 3;
+
   private final io.tidemark.runtime.Clock clock;
   private final Backoff backoff;
+  private final BooleanSupplier leaderSeemsDead;
   private long lastNanos;
 
   /** MicroRaft starts as if it had last heard from a leader at time zero. */
   private Instant now = Instant.EPOCH.plus(Duration.ofDays(1));
 
-  FastTime(io.tidemark.runtime.Clock clock, Backoff backoff) {
+  FastTime(io.tidemark.runtime.Clock clock, Backoff backoff, BooleanSupplier leaderSeemsDead) {
+ this.leaderSeemsDead = leaderSeemsDead;
     this.clock = clock;
     this.backoff = backoff;
     lastNanos = clock.nanos();
@@ -32,7 +38,8 @@ final class FastTime extends java.time.Clock {
   @Override
   public Instant instant() {
     long nanos = clock.nanos();
-    now = now.plusNanos(Math.min(nanos - lastNanos, MAX_STEP_NANOS) * SPEED / backoff.stretch());
+    int speed = leaderSeemsDead.getAsBoolean() ? HURRY * SPEED : SPEED;
+    now = now.plusNanos(Math.min(nanos - lastNanos, MAX_STEP_NANOS) * speed / backoff.stretch());
     lastNanos = nanos;
     return now;
   }

@@ -1,5 +1,8 @@
 package io.tidemark.consensus.raft;
 
+import org.jspecify.annotations.Nullable;
+import io.tidemark.runtime.Channel;
+import io.microraft.RaftEndpoint;
 import io.microraft.RaftConfig;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
@@ -52,6 +55,7 @@ public final class RaftEngine {
   private final Backoff backoff;
   private final Gate gate;
   private final RaftNodeImpl node;
+  private @Nullable NodeId lastLeader;
   private int lostElections;
   private int refusals;
 
@@ -78,7 +82,7 @@ public final class RaftEngine {
                 .setRestoredState(models.restoredState(store.term(), store.log().history()))
                 .setConfig(config(entriesPerSnapshot))
                 .setExecutor(new LoopExecutor(loop, random, this::limitCandidacy))
-                .setClock(new FastTime(platform.clock(), backoff))
+                .setClock(new FastTime(platform.clock(), backoff, this::leaderSeemsDead))
                 .setRandom(new Random(random.nextLong()))
                 .setTransport(gate)
                 .setStore(new StoreAdapter(store))
@@ -139,6 +143,10 @@ public final class RaftEngine {
         .build();
   }
 
+  private boolean leaderSeemsDead() {
+    return lastLeader != null && platform.network().isUnreachable(lastLeader, Channel.RAFT);
+  }
+
   private boolean hasRole(RaftRole role, int term) {
     return node.state().role() == role && node.state().term() == term;
   }
@@ -182,7 +190,9 @@ public final class RaftEngine {
     if (report.getStatus() == RaftNodeStatus.TERMINATED) {
       platform.halt(new InvariantViolation("Raft has stopped: " + report));
     }
-    boolean knowsLeader = report.getTerm().getLeaderEndpoint() != null;
+    RaftEndpoint leader = report.getTerm().getLeaderEndpoint();
+    boolean knowsLeader = leader != null;
+    lastLeader = leader == null ? null : Member.nodeOf(leader);
     backoff.observe(report.getTerm().getTerm(), knowsLeader);
     if (knowsLeader) {
       lostElections = 0;
