@@ -1,5 +1,8 @@
 package io.tidemark.coordinator.placement;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Placement.Member;
 import io.tidemark.protocol.ToCoordinator;
@@ -16,33 +19,45 @@ import java.util.Optional;
  * little too, since its code is not compiled yet. Each change costs a rollback, so changes are few.
  */
 final class Balance {
-  private static final double SATURATED = 0.9;
+  private static final double SATURATED = 0.8;
 
   /** How much less busy the others must be for a move to pay. */
   private static final double MARGIN = 0.15;
 
   /**
    * Any backlog saturates some node, and relieving that one only saturates the next. So a node is
-   * relieved only if it keeps the others' load below this.
+   * relieved only if the others' load is below this share of its own, and only by that much.
    */
-  private static final double HELD_UP = 0.35;
+  private static final double HELD_UP = 0.72;
+
+  /** Below this load, a node that warms up can take more. */
+  private static final double ROOMY = 0.6;
 
   /** Below this load, even cold code keeps up. */
   private static final double IDLE = 0.25;
 
   private static final int LEAST_WEIGHT = 5;
   private static final int NEWCOMER_WEIGHT = 12;
+  private static final int WARMING_STEP = 3;
+  private static final int NEARLY_FULL_WEIGHT = 85;
+  private static final int SAMPLE = 16;
 
   /** Relieved to below this weight, a node gives up copies too and not only their lead. */
-  private static final int SHEDS_COPIES = 30;
+  private static final int SHEDS_COPIES = 40;
 
-  private static final long RELIEVE_AFTER_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final int LEAST_COPY_WEIGHT = 30;
+
+  private static final long RELIEVE_AFTER_NANOS = Duration.ofSeconds(8).toNanos();
+  private static final long SUSPICION_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long WARM_AFTER_NANOS = Duration.ofSeconds(8).toNanos();
   private static final long RESTORE_AFTER_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final Workers workers;
   private final Map<NodeId, Standing> standings = new HashMap<>();
   private final Map<Integer, Integer> hotShards = new HashMap<>();
+
+  private Optional<NodeId> suspect = Optional.empty();
+  private long suspectedNanos;
 
   private record Standing(long incarnation, int weight, boolean warming) {}
 
@@ -63,7 +78,7 @@ final class Balance {
   /** Returns a node's share of copies, in the same terms. */
   int copyWeight(NodeId node) {
     return weight(node) < SHEDS_COPIES && !standing(node).warming
-        ? SHEDS_COPIES
+        ? LEAST_COPY_WEIGHT
         : Member.FULL_WEIGHT;
   }
 
@@ -78,61 +93,95 @@ final class Balance {
    * @param generationNanos how long the generation has run, and so how settled the figures are
    */
   Optional<NodeId> relieve(Placement placement, long generationNanos) {
-    Optional<NodeId> busiest =
+    Load load = load();
+    Optional<NodeId> bottleneck =
         placement.memberNodes().stream()
             .filter(workers::isUp)
             .max(Comparator.comparingDouble(this::busy))
-            .filter(node ->
-                generationNanos > RELIEVE_AFTER_NANOS
-                    && weight(node) > LEAST_WEIGHT
-                    && !standing(node).warming)
-            .filter(node -> busy(node) > SATURATED && othersBusy(node) < HELD_UP);
-    busiest.ifPresent(node ->
-        reweigh(placement, node, (int) (weight(node) * Math.min(0.6, othersBusy(node))), false));
+            .filter(node -> weight(node) > LEAST_WEIGHT && !standing(node).warming)
+            .filter(node -> busy(node) > SATURATED && load.without(busy(node)) < HELD_UP * busy(node));
+    if (!bottleneck.equals(suspect)) {
+      suspect = bottleneck;
+      suspectedNanos = generationNanos;
+    }
+    // A new generation starts the count afresh.
+    suspectedNanos = Math.min(suspectedNanos, generationNanos);
+    Optional<NodeId> busiest =
+        bottleneck.filter(_ ->
+            generationNanos > RELIEVE_AFTER_NANOS && generationNanos - suspectedNanos > SUSPICION_NANOS);
+    busiest.ifPresent(node -> {
+      reweigh(node, (int) (weight(node) * load.without(busy(node)) / busy(node)), false);
+      learnHotShards(placement);
+    });
     return busiest;
   }
 
-  /** Raises the weight of a node that has room, and returns which. */
+  /** Raises the weights of all nodes that have room, and returns one of them. */
   Optional<NodeId> restore(Placement placement, long generationNanos) {
+    Load load = load();
+    Set<NodeId> members = Set.copyOf(placement.memberNodes());
+    List<NodeId> raised = new ArrayList<>();
     for (NodeId node : workers.up()) {
       Standing standing = standing(node);
-      boolean due =
-          standing.warming
-              ? generationNanos > WARM_AFTER_NANOS && placement.memberNodes().contains(node)
-              : generationNanos > RESTORE_AFTER_NANOS;
-      if (due
-          && standing.weight < Member.FULL_WEIGHT
-          && busy(node) < Math.max(othersBusy(node), SATURATED - MARGIN) - MARGIN) {
-        reweigh(
-            placement,
-            node,
-            standing.warming ? standing.weight * 3 : standing.weight * 3 / 2 + LEAST_WEIGHT,
-            standing.warming);
-        return Optional.of(node);
+      double others = load.without(busy(node));
+      int weight = standing.weight;
+      if (standing.warming) {
+        boolean hasRoom = busy(node) < Math.max(others - MARGIN, ROOMY);
+        if (hasRoom && generationNanos > WARM_AFTER_NANOS && members.contains(node)) {
+          weight *= WARMING_STEP;
+        }
+      } else if (generationNanos > RESTORE_AFTER_NANOS) {
+        weight = levelWeight(standing.weight, busy(node), others);
+      }
+      if (standing.weight < Member.FULL_WEIGHT && weight > standing.weight) {
+        reweigh(node, weight, standing.warming);
+        raised.add(node);
       }
     }
-    return Optional.empty();
+    if (!raised.isEmpty()) {
+      learnHotShards(placement);
+    }
+    return raised.stream().findFirst();
+  }
+
+  /**
+   * Returns the weight at which a relieved node would be as busy as the others, if that is worth a
+   * change. Mere room is no reason: a node that is still slow would fall behind again.
+   */
+  static int levelWeight(int weight, double busy, double othersBusy) {
+    double level = weight * Math.max(othersBusy, IDLE / 2) / Math.max(busy, 0.01);
+    if (level >= NEARLY_FULL_WEIGHT) {
+      return Member.FULL_WEIGHT;
+    }
+    return level >= 1.5 * weight ? (int) level : weight;
   }
 
   private Standing standing(NodeId node) {
     long incarnation = workers.status(node).incarnation();
     Standing known = standings.get(node);
     if (known == null || known.incarnation != incarnation) {
+      // Every newcomer of a large cluster asks, so a few of the others stand for all.
       boolean warming =
-          workers.up().stream().anyMatch(other -> !other.equals(node) && busy(other) > IDLE);
+          workers.known().stream()
+              .filter(other -> !other.equals(node) && standings.containsKey(other) && workers.isUp(other))
+              .limit(SAMPLE)
+              .anyMatch(other -> busy(other) > IDLE);
       known = new Standing(incarnation, warming ? NEWCOMER_WEIGHT : Member.FULL_WEIGHT, warming);
       standings.put(node, known);
     }
     return known;
   }
 
-  private void reweigh(Placement placement, NodeId node, int weight, boolean warming) {
+  private void reweigh(NodeId node, int weight, boolean warming) {
     standings.put(
         node,
         new Standing(
             standing(node).incarnation,
             Math.clamp(weight, LEAST_WEIGHT, Member.FULL_WEIGHT),
             warming && weight < Member.FULL_WEIGHT));
+  }
+
+  private void learnHotShards(Placement placement) {
     hotShards.clear();
     for (NodeId member : placement.memberNodes()) {
       ToCoordinator.Work work = workers.work(member, placement.generation());
@@ -146,11 +195,15 @@ final class Balance {
     return workers.status(node).strain().busy();
   }
 
-  private double othersBusy(NodeId but) {
-    return workers.up().stream()
-        .filter(node -> !node.equals(but))
-        .mapToDouble(this::busy)
-        .average()
-        .orElse(1);
+  private Load load() {
+    List<NodeId> up = workers.up();
+    return new Load(up.stream().mapToDouble(this::busy).sum(), up.size());
+  }
+
+  private record Load(double total, int nodes) {
+    /** Returns the mean of the others, given how busy one node is. */
+    double without(double busy) {
+      return nodes > 1 ? (total - busy) / (nodes - 1) : 1;
+    }
   }
 }
