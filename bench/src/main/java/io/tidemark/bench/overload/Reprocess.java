@@ -145,9 +145,15 @@ final class Reprocess implements Trouble {
 
   private static void awaitProgress(Connection watcher, double share, FutureTask<Void> statement)
       throws SQLException, InterruptedException {
-    String sql =
-        "SELECT count(*) FROM tidemark.builds WHERE name = 'seller_revenue' AND progress >= " + share;
-    while (Scripts.value(watcher, sql).equals("0") && !statement.isDone()) {
+    boolean begun = false;
+    while (!statement.isDone()) {
+      String progress =
+          Scripts.value(watcher, "SELECT progress FROM tidemark.builds WHERE name = 'seller_revenue'");
+      // A build leaves the list when the switch is decided, two epochs before readers see it.
+      if (progress.isEmpty() ? begun : Double.parseDouble(progress) >= share) {
+        return;
+      }
+      begun = !progress.isEmpty();
       Thread.sleep(1);
     }
   }

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(600)
 class ReplaceTest {
@@ -54,8 +54,8 @@ class ReplaceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void readersSeeOneWholeVersionThoughANodeIsKilledDuringTheBuild(boolean killsLeader)
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void readersSeeOneWholeVersionThoughANodeIsKilled(boolean killsLeader, boolean atTheSwitch)
       throws Exception {
     createViewsOverHistory();
     int victim = node(killsLeader);
@@ -68,6 +68,9 @@ class ReplaceTest {
       Statement sql = admin.createStatement();
       Future<?> replace = background.submit(() -> sql.execute(sales(2)));
       awaitBuild(reader, replace);
+      if (atTheSwitch) {
+        awaitDecisionToSwitch(reader);
+      }
       cluster.kill(victim);
 
       String seen = OLD;
@@ -172,6 +175,13 @@ class ReplaceTest {
       String name =
           Rows.of(admin, "SELECT name FROM tidemark.nodes WHERE is_leader = " + leading).getFirst();
       return cluster.members().stream().map(LocalCluster.Member::name).toList().indexOf(name);
+    }
+  }
+
+  /** A build leaves the list when its switch is in the log, two epochs before readers see it. */
+  private static void awaitDecisionToSwitch(Connection reader) throws SQLException {
+    while (!Rows.of(reader, "SELECT FROM tidemark.builds").isEmpty()) {
+      Thread.onSpinWait();
     }
   }
 
