@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What workers do in one epoch.
  *
  * @param catalog the definitions, or null if they are those of the epoch before
- * @param eventBudget how many events each lane may read at most
+ * @param eventBudget how many live events each lane may read at most
  */
 public record EpochPlan(
     Stamp stamp, @Nullable Catalog catalog, int eventBudget, List<Feed> feeds, List<Load> loads) {
@@ -37,8 +37,13 @@ public record EpochPlan(
       long horizonMillis,
       List<Replay> replays) {}
 
-  /** A new view reads a source for itself, from these offsets, until it meets the live reader. */
-  public record Replay(RelationId view, long[] starts) {}
+  /**
+   * A new view reads a source for itself, from these offsets, until it meets the live reader.
+   *
+   * @param budget how many events each lane may read for it, beyond two for each live one; with 0
+   *     it stands still
+   */
+  public record Replay(RelationId view, long[] starts, int budget) {}
 
   /** A new view has loaded the shards below {@code from}, and now loads those below {@code to}. */
   public record Load(RelationId view, int from, int to) {}

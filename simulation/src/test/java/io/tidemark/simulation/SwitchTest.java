@@ -38,7 +38,8 @@ class SwitchTest {
     // Up to the kill, every trial is the same run.
     IntStream.rangeClosed(1, STEPS)
         .parallel()
-        .forEach(step -> new Trial(killsLeader).killAfter(undisturbed.minus(STEP.multipliedBy(step))));
+        .forEach(
+            step -> new Trial(killsLeader).killAfter(undisturbed.minus(STEP.multipliedBy(step))));
   }
 
   private static final class Trial {
@@ -55,10 +56,14 @@ class SwitchTest {
       session = cluster.sessionOn(simulation.nodes().getLast());
       await(session.define(Bank.SCHEMA.getFirst()));
       await(session.define(SENT.formatted(1)));
-      await(session.define("CREATE MATERIALIZED VIEW tally AS SELECT count(*) AS events FROM wires"));
+      await(
+          session.define("CREATE MATERIALIZED VIEW tally AS SELECT count(*) AS events FROM wires"));
       await(session.define("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM sent"));
       String name =
-          query("SELECT min(name) FROM tidemark.nodes WHERE shards_led > 0 AND is_leader = " + killsLeader).getFirst();
+          query(
+                  "SELECT min(name) FROM tidemark.nodes WHERE shards_led > 0 AND is_leader = "
+                      + killsLeader)
+              .getFirst();
       victim = simulation.node(new NodeId(name));
       before = await(session.latest());
       await(session.cluster().pin(before));
@@ -91,7 +96,8 @@ class SwitchTest {
     }
 
     private void append(int events) {
-      IntStream.range(0, events).forEach(_ -> bank.logs.get("wires").append(simulation.random(), 0));
+      IntStream.range(0, events)
+          .forEach(_ -> bank.logs.get("wires").append(simulation.random(), 0));
     }
 
     private List<String> query(String sql) {

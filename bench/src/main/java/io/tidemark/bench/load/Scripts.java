@@ -61,7 +61,9 @@ public final class Scripts {
     }
   }
 
-  /** Runs a statement, and returns the first value of its result, or an empty text if it has none. */
+  /**
+   * Runs a statement, and returns the first value of its result, or an empty text if it has none.
+   */
   public static String value(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       return statement.execute(sql) && statement.getResultSet().next()

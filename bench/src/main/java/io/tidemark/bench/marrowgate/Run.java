@@ -1,6 +1,5 @@
 package io.tidemark.bench.marrowgate;
 
-import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.bench.check.Checker;
 import io.tidemark.bench.check.HeldEpoch;
 import io.tidemark.bench.check.Verdict;
@@ -15,6 +14,7 @@ import io.tidemark.bench.watch.EpochWatcher;
 import io.tidemark.bench.watch.Offsets;
 import io.tidemark.bench.watch.Sighting;
 import io.tidemark.bench.wire.Gateway;
+import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.connectors.marketplace.Marketplace;
 import io.tidemark.connectors.marketplace.Schedule;
 import java.sql.Connection;

@@ -1,14 +1,14 @@
 package io.tidemark.bench.marrowgate;
 
-import io.tidemark.connectors.marketplace.EventStream;
-import java.time.Duration;
 import io.tidemark.bench.load.Answer;
 import io.tidemark.bench.watch.Auditor;
 import io.tidemark.bench.watch.Sighting;
 import io.tidemark.bench.wire.Gateway;
+import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.connectors.marketplace.Marketplace;
 import io.tidemark.connectors.marketplace.Schedule;
 import io.tidemark.testkit.LocalCluster;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.tidemark.bench.overload;
 
-import io.tidemark.connectors.marketplace.EventStream;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.bench.failover.Meter;
@@ -9,6 +8,7 @@ import io.tidemark.bench.watch.Sighting;
 import io.tidemark.bench.watch.StorageWatcher;
 import io.tidemark.bench.watch.Usage;
 import io.tidemark.bench.wire.Gateway;
+import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.connectors.marketplace.Marketplace;
 import io.tidemark.connectors.marketplace.Schedule;
 import io.tidemark.testkit.LocalCluster;

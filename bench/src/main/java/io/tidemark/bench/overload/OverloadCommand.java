@@ -1,15 +1,15 @@
 package io.tidemark.bench.overload;
 
-import io.tidemark.connectors.marketplace.EventStream;
-import io.tidemark.connectors.marketplace.Schedule;
-import java.util.EnumSet;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.bench.marrowgate.MainJob;
+import io.tidemark.connectors.marketplace.EventStream;
+import io.tidemark.connectors.marketplace.Schedule;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -40,13 +40,17 @@ public final class OverloadCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "SCENARIO",
-      description = "replay, hot-key, hot-shard, slow-node, spike, all-at-once, flood, pins or reprocess.")
+      description =
+          "replay, hot-key, hot-shard, slow-node, spike, all-at-once, flood, pins or reprocess.")
   private String name = "";
 
   @Option(names = "--plot", paramLabel = "FILE", description = "Default: SCENARIO.svg.")
   private @Nullable Path plot;
 
-  @Option(names = "--timeline", paramLabel = "FILE", description = "Writes the plot's figures as CSV.")
+  @Option(
+      names = "--timeline",
+      paramLabel = "FILE",
+      description = "Writes the plot's figures as CSV.")
   private @Nullable Path timelineFile;
 
   @Option(
@@ -78,8 +82,10 @@ public final class OverloadCommand implements Callable<Integer> {
       names = "--kills",
       split = ",",
       paramLabel = "KILL",
-      description = "reprocess: two or more of ${COMPLETION-CANDIDATES}, one for each replacement. Default: all but NONE.")
-  private List<Reprocess.Kill> kills = List.copyOf(EnumSet.complementOf(EnumSet.of(Reprocess.Kill.NONE)));
+      description =
+          "reprocess: two or more of ${COMPLETION-CANDIDATES}, one for each replacement. Default: all but NONE.")
+  private List<Reprocess.Kill> kills =
+      List.copyOf(EnumSet.complementOf(EnumSet.of(Reprocess.Kill.NONE)));
 
   @Option(
       names = "--round",
@@ -204,12 +210,15 @@ public final class OverloadCommand implements Callable<Integer> {
   }
 
   private Script reprocess() {
-    job.require(kills.size() > 1 && roundSeconds > 0, "give two or more --kills, and a positive --round");
+    job.require(
+        kills.size() > 1 && roundSeconds > 0, "give two or more --kills, and a positive --round");
     long dueMillis = new Schedule(0, job.rate(), 1).dueMillis(EventStream.ORDERS, 0, backlog);
- job.warmUpAtLeast(Math.toIntExact(dueMillis / 1000));
+    job.warmUpAtLeast(Math.toIntExact(dueMillis / 1000));
     Reprocess reprocess = new Reprocess(kills, Duration.ofSeconds(roundSeconds));
     return new Script(
-        (long) kills.size() * roundSeconds, (timeline, _) -> reprocess.judge(timeline), List.of(reprocess));
+        (long) kills.size() * roundSeconds,
+        (timeline, _) -> reprocess.judge(timeline),
+        List.of(reprocess));
   }
 
   private Script pins() {

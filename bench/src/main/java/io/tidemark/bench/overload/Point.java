@@ -1,9 +1,9 @@
 package io.tidemark.bench.overload;
 
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import io.tidemark.bench.failover.Second;
 import io.tidemark.bench.watch.StorageWatcher;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -28,8 +28,16 @@ record Point(
 
   String csv() {
     return LongStream.of(
-            millis(), worst.stallMillis(), worst.lagMillis(), events, answered.getTotalCount(),
-            answered.getValueAtPercentile(99), refused, failed, memoryBytes, stored.diskBytes())
+            millis(),
+            worst.stallMillis(),
+            worst.lagMillis(),
+            events,
+            answered.getTotalCount(),
+            answered.getValueAtPercentile(99),
+            refused,
+            failed,
+            memoryBytes,
+            stored.diskBytes())
         .mapToObj(Long::toString)
         .collect(Collectors.joining(","));
   }

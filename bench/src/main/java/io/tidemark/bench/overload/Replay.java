@@ -1,7 +1,7 @@
 package io.tidemark.bench.overload;
 
-import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.bench.load.Scripts;
+import io.tidemark.connectors.marketplace.EventStream;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;

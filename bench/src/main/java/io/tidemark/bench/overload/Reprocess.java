@@ -1,8 +1,8 @@
 package io.tidemark.bench.overload;
 
-import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.bench.load.Scripts;
 import io.tidemark.bench.wire.Gateway;
+import io.tidemark.connectors.marketplace.EventStream;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -100,14 +100,18 @@ final class Reprocess implements Trouble {
 
       long startMillis = System.currentTimeMillis();
       Stage.announce("Replacing version %d by %d".formatted(old, next));
-      FutureTask<Void> statement = start(gateway, admin -> Scripts.value(admin, Versions.definition(next)));
+      FutureTask<Void> statement =
+          start(gateway, admin -> Scripts.value(admin, Versions.definition(next)));
       FutureTask<Void> killing =
-          start(gateway, watcher -> {
-            if (kill != Kill.NONE) {
-              awaitProgress(watcher, kill.progress(), statement);
-              stage.killAndRestart(victim, kill.hitsLeader() ? "the leading coordinator" : "a worker");
-            }
-          });
+          start(
+              gateway,
+              watcher -> {
+                if (kill != Kill.NONE) {
+                  awaitProgress(watcher, kill.progress(), statement);
+                  stage.killAndRestart(
+                      victim, kill.hitsLeader() ? "the leading coordinator" : "a worker");
+                }
+              });
       int reads = readThroughSwitch(reader, statement, old, next);
       long switchMillis = System.currentTimeMillis();
       Stage.announce("Switched to version " + next);
@@ -148,7 +152,8 @@ final class Reprocess implements Trouble {
     boolean begun = false;
     while (!statement.isDone()) {
       String progress =
-          Scripts.value(watcher, "SELECT progress FROM tidemark.builds WHERE name = 'seller_revenue'");
+          Scripts.value(
+              watcher, "SELECT progress FROM tidemark.builds WHERE name = 'seller_revenue'");
       // A build leaves the list when the switch is decided, two epochs before readers see it.
       if (progress.isEmpty() ? begun : Double.parseDouble(progress) >= share) {
         return;

@@ -1,11 +1,11 @@
 package io.tidemark.bench.overload;
 
-import io.tidemark.bench.load.Scripts;
-import java.sql.SQLException;
-import java.sql.Connection;
 import io.tidemark.bench.load.QueryLoad;
+import io.tidemark.bench.load.Scripts;
 import io.tidemark.bench.marrowgate.Scenario;
 import io.tidemark.testkit.LocalCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -49,7 +49,8 @@ record Stage(
     }
     try (Connection connection = cluster.get().connect(0)) {
       String name =
-          Scripts.value(connection, "SELECT max(name) FROM tidemark.nodes WHERE is_leader = " + leading);
+          Scripts.value(
+              connection, "SELECT max(name) FROM tidemark.nodes WHERE is_leader = " + leading);
       return cluster.get().members().stream().map(LocalCluster.Member::name).toList().indexOf(name);
     }
   }

@@ -1,8 +1,8 @@
 package io.tidemark.bench.overload;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** Consecutive seconds of a run, and what can be said of them. */

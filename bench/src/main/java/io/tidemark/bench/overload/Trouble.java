@@ -1,9 +1,9 @@
 package io.tidemark.bench.overload;
 
-import io.tidemark.connectors.marketplace.EventStream;
-import java.time.Duration;
 import io.tidemark.bench.marrowgate.Scenario;
+import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.connectors.marketplace.Marketplace;
+import java.time.Duration;
 import java.util.List;
 
 /** One thing that is done to the cluster. */

@@ -1,10 +1,10 @@
 package io.tidemark.consensus.raft;
 
-import java.util.function.BooleanSupplier;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.function.BooleanSupplier;
 
 /**
  * MicroRaft's clock. Its timeouts are whole seconds, so this clock runs fast. It stands still while
@@ -29,7 +29,7 @@ final class FastTime extends java.time.Clock {
   private Instant now = Instant.EPOCH.plus(Duration.ofDays(1));
 
   FastTime(io.tidemark.runtime.Clock clock, Backoff backoff, BooleanSupplier leaderSeemsDead) {
- this.leaderSeemsDead = leaderSeemsDead;
+    this.leaderSeemsDead = leaderSeemsDead;
     this.clock = clock;
     this.backoff = backoff;
     lastNanos = clock.nanos();

@@ -1,9 +1,7 @@
 package io.tidemark.consensus.raft;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.runtime.Channel;
-import io.microraft.RaftEndpoint;
 import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
@@ -16,6 +14,7 @@ import io.tidemark.consensus.log.Position;
 import io.tidemark.consensus.log.Snapshot;
 import io.tidemark.consensus.wire.Message;
 import io.tidemark.consensus.wire.Voters;
+import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.InvariantViolation;
@@ -24,6 +23,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.Random;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A running MicroRaft node. This class makes all the calls that go beyond its public interface. */
 public final class RaftEngine {

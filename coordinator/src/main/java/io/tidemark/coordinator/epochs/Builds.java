@@ -37,9 +37,6 @@ import org.jspecify.annotations.Nullable;
  * with them and survives a crash.
  */
 final class Builds {
-  /** A view on an unread source waits for a backlog that keeps growing only so many times. */
-  private static final int MAX_ROUNDS = 4;
-
   private static final long CLOSE_ENOUGH_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Clock clock;
@@ -54,7 +51,10 @@ final class Builds {
     final SortedMap<RelationId, long[]> starts = new TreeMap<>();
     final SortedMap<RelationId, long[]> goals = new TreeMap<>();
     int loadedShards;
-    int rounds;
+
+    /** How many events lay before the goals when they were set. */
+    long lastRound;
+
     long goalsSetNanos;
   }
 
@@ -85,7 +85,8 @@ final class Builds {
   }
 
   /** Returns where the started views that read a source go on from. */
-  List<EpochPlan.Replay> replays(Catalog catalog, RelationId source, SourceProgress progress) {
+  List<EpochPlan.Replay> replays(
+      Catalog catalog, RelationId source, SourceProgress progress, int budget) {
     List<EpochPlan.Replay> replays = new ArrayList<>();
     started.forEach((view, build) -> {
       if (isReplayed(catalog, source)
@@ -93,8 +94,8 @@ final class Builds {
         replays.add(
             new EpochPlan.Replay(
                 view,
-                Offsets.extend(
-                    build.starts.getOrDefault(source, new long[0]), progress.origins())));
+                Offsets.extend(build.starts.getOrDefault(source, new long[0]), progress.origins()),
+                budget));
       }
     });
     return replays;
@@ -201,7 +202,9 @@ final class Builds {
         if (found == null) {
           return false;
         }
-        course.goals.putIfAbsent(source, found.ends());
+        if (course.goals.putIfAbsent(source, found.ends()) == null) {
+          course.lastRound += Offsets.total(found.ends()) - Offsets.total(found.starts());
+        }
       }
     }
     for (Map.Entry<RelationId, long[]> goal : course.goals.entrySet()) {
@@ -216,11 +219,19 @@ final class Builds {
         return false;
       }
     }
-    if (course.goals.isEmpty()
-        || clock.nanos() - course.goalsSetNanos < CLOSE_ENOUGH_NANOS
-        || ++course.rounds >= MAX_ROUNDS) {
+    // It goes on to what has come meanwhile only for as long as it gains ground quickly.
+    if (course.goals.isEmpty() || clock.nanos() - course.goalsSetNanos < CLOSE_ENOUGH_NANOS) {
       return true;
     }
+    long nextRound = 0;
+    for (Map.Entry<RelationId, long[]> goal : course.goals.entrySet()) {
+      SourceMonitor.Found found = watch.found(goal.getKey());
+      nextRound += found == null ? 0 : Offsets.total(found.ends()) - Offsets.total(goal.getValue());
+    }
+    if (nextRound > course.lastRound * 3 / 4) {
+      return true;
+    }
+    course.lastRound = nextRound;
     course.goals.replaceAll((source, old) ->
         watch.finding(source) instanceof SourceMonitor.Found found ? found.ends() : old);
     course.goalsSetNanos = clock.nanos();

@@ -185,7 +185,7 @@ public final class EpochDriver {
     if (lastClosed) {
       return false;
     }
-    if (ageNanos >= INTERVAL_NANOS) {
+    if (ageNanos >= INTERVAL_NANOS * pacing.stretch()) {
       return inFlight < MAX_IN_FLIGHT;
     }
     return inFlight == 0 && ageNanos >= HURRIED_NANOS && isAwaited(open);
@@ -252,9 +252,10 @@ public final class EpochDriver {
     if (!epoch.measured) {
       epoch.measured = true;
       pacing.observe(
-          clock.nanos() - epoch.closedNanos,
+          epoch.closedNanos,
+          clock.nanos(),
           results.stream().mapToInt(EpochResult::mostEvents).max().orElse(0),
-          !epoch.planned.plan().loads().isEmpty());
+          epoch.planned.plan());
     }
     Placement placement = state.placement();
     if (placement.shards().stream().anyMatch(shard -> shard.inSync().size() < placement.minCopies())

@@ -79,13 +79,15 @@ final class EpochPlanner {
     sources.keySet().removeIf(source -> catalog.find(source).isEmpty());
     SourceWatch.sourcesOf(catalog).forEach(source -> discover(source.id()));
 
-    List<EpochPlan.Load> loads = builds.planLoads(catalog, sources, pacing.shardsPerLoad());
     SortedMap<RelationId, Long> oldest = new TreeMap<>();
     sources.forEach((id, progress) -> {
       if (isReadable(catalog, id) && Builds.isLive(catalog, id) && !watch.isUnreachable(id)) {
         oldest.put(id, oldestUnreadMillis(stamp.generation(), id, progress));
       }
     });
+    pacing.trailing(trailingMillis(oldest), clock.nanos());
+    List<EpochPlan.Load> loads =
+        builds.planLoads(catalog, sources, pacing.builds().shardsPerLoad());
     Map<RelationId, Long> horizons = timeCut.horizons(catalog, oldest, clock.wallMillis());
     List<EpochPlan.Feed> feeds =
         sources.keySet().stream()
@@ -102,9 +104,18 @@ final class EpochPlanner {
         new TreeMap<>(sources));
   }
 
+  /** A backlog that is not known yet counts as a second's. */
+  private long trailingMillis(Map<RelationId, Long> oldestUnreadMillis) {
+    return oldestUnreadMillis.values().stream()
+        .mapToLong(oldest -> oldest == Backlog.UNKNOWN ? 1000 : clock.wallMillis() - oldest)
+        .max()
+        .orElse(0);
+  }
+
   private EpochPlan.Feed feed(Catalog catalog, RelationId source, long horizonMillis) {
     SourceProgress progress = requireNonNull(sources.get(source));
-    List<EpochPlan.Replay> replays = builds.replays(catalog, source, progress);
+    List<EpochPlan.Replay> replays =
+        builds.replays(catalog, source, progress, pacing.replayBudget(workers.worstStrain()));
     boolean live = Builds.isLive(catalog, source);
     long[] starts = progress.offsets();
     int[] marks = progress.marks();

@@ -3,10 +3,15 @@ package io.tidemark.coordinator.epochs;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Arithmetic on offsets by partition. Arrays differ in length when partitions were added. */
 final class Offsets {
   private Offsets() {}
+
+  static long total(long[] offsets) {
+    return LongStream.of(offsets).sum();
+  }
 
   /** Returns the offsets, followed by the defaults of the partitions that they lack. */
   static long[] extend(long[] offsets, long[] defaults) {

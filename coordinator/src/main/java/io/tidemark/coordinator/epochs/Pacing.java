@@ -1,7 +1,9 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.ToCoordinator.Strain;
 import java.time.Duration;
+import java.util.OptionalLong;
 
 /**
  * Sizes epochs by how long workers take over them. What does not fit waits in the source, so a
@@ -9,43 +11,69 @@ import java.time.Duration;
  */
 public final class Pacing {
   private static final long TARGET_NANOS = Duration.ofMillis(400).toNanos();
+
+  /**
+   * So far behind, rate matters more than delay, and long epochs write fewer rows for each event.
+   */
+  private static final long DEEP_BACKLOG_MILLIS = 3000;
+
   private static final int MIN_EVENTS = 2_000;
   private static final int MAX_EVENTS = 400_000;
   private static final int TRICKLE_EVENTS = 1;
   private static final double SHORT_DISK_SHARE = 0.1;
-  private static final int FIRST_SHARDS = 4;
 
+  private final BuildPacing builds = new BuildPacing();
   private int eventsPerLane = 50_000;
-  private int shardsPerLoad = FIRST_SHARDS;
+  private boolean deepBacklog;
+  private boolean wasSlow;
+  private OptionalLong sealedNanos = OptionalLong.empty();
 
   /** Sources slow down as memory or disks run short, but epochs go on: only commits free either. */
   int eventsPerLane(Strain worst) {
+    return Math.max(TRICKLE_EVENTS, (int) (eventsPerLane * share(worst)));
+  }
+
+  /** Takes note of the age of the oldest live event that has not been read. */
+  void trailing(long millis, long nowNanos) {
+    deepBacklog = millis > DEEP_BACKLOG_MILLIS;
+    builds.trailing(millis, nowNanos);
+  }
+
+  /** Returns how many times its normal length an epoch is. */
+  int stretch() {
+    return deepBacklog ? 2 : 1;
+  }
+
+  BuildPacing builds() {
+    return builds;
+  }
+
+  /** Returns the budget of each replay, which shrinks in the same way. */
+  int replayBudget(Strain worst) {
+    return (int) (builds.replayBudget() * share(worst));
+  }
+
+  /** Learns from an epoch that all members have just sealed. */
+  void observe(long closedNanos, long nowNanos, int mostEvents, EpochPlan plan) {
+    long targetNanos = stretch() * TARGET_NANOS;
+    builds.observe(nowNanos - closedNanos, plan, targetNanos);
+    // The wait behind an earlier epoch says nothing about this one's size.
+    long workNanos = Math.min(nowNanos - closedNanos, nowNanos - sealedNanos.orElse(closedNanos));
+    sealedNanos = OptionalLong.of(nowNanos);
+    if (workNanos > targetNanos) {
+      // One stall of a node must not take the budget far below what the epochs around it read.
+      int cut = Math.max(mostEvents * 3 / 4, wasSlow ? 0 : eventsPerLane / 2);
+      eventsPerLane = mostEvents == 0 ? eventsPerLane : Math.clamp(cut, MIN_EVENTS, eventsPerLane);
+    } else if (mostEvents >= eventsPerLane * 3 / 4 && workNanos < targetNanos * 3 / 4) {
+      eventsPerLane = Math.min(MAX_EVENTS, eventsPerLane * 3 / 2);
+    }
+    wasSlow = workNanos > targetNanos;
+  }
+
+  private static double share(Strain worst) {
     double room =
         Math.clamp(
             Math.min(1 - worst.memoryPressure(), worst.freeDiskShare() / SHORT_DISK_SHARE), 0, 1);
-    return Math.max(TRICKLE_EVENTS, (int) (eventsPerLane * room * room));
-  }
-
-  /** Returns how many shards of stored tables a new view loads in one epoch. */
-  int shardsPerLoad() {
-    return shardsPerLoad;
-  }
-
-  /** Learns from an epoch that all members sealed this long after its barrier. */
-  void observe(long tookNanos, int mostEvents, boolean loaded) {
-    if (tookNanos > TARGET_NANOS) {
-      if (mostEvents > 0) {
-        eventsPerLane = Math.max(MIN_EVENTS, Math.min(eventsPerLane, mostEvents * 3 / 4));
-      }
-    } else if (mostEvents >= eventsPerLane * 3 / 4) {
-      eventsPerLane = Math.min(MAX_EVENTS, eventsPerLane * 3 / 2);
-    }
-    if (!loaded) {
-      shardsPerLoad = FIRST_SHARDS;
-    } else if (tookNanos > TARGET_NANOS) {
-      shardsPerLoad = Math.max(1, shardsPerLoad / 2);
-    } else if (tookNanos < TARGET_NANOS / 2) {
-      shardsPerLoad = Math.min(1 << 16, shardsPerLoad * 2);
-    }
+    return room * room;
   }
 }

@@ -19,6 +19,8 @@ import java.util.TreeMap;
  */
 final class TimeCut {
   private static final long MIN_WINDOW_MILLIS = 1000;
+  private static final int EPOCHS_AHEAD = 2;
+  private static final int FAR_TOO_WIDE = 64;
 
   private final SortedMap<RelationId, Cut> cuts = new TreeMap<>();
 
@@ -52,12 +54,13 @@ final class TimeCut {
     long window = MIN_WINDOW_MILLIS;
     if (last != null) {
       // The window follows what one epoch can take in: a sparse year must not take a year.
-      boolean reached = oldestMillis > last.horizonMillis;
-      boolean farOff = oldestMillis < last.horizonMillis - last.windowMillis * 3 / 4;
-      window =
-          reached
-              ? last.windowMillis * 2
-              : farOff ? Math.max(window, last.windowMillis / 2) : last.windowMillis;
+      // It shrinks gently, since a horizon that jumps leaves the readers idle and then swamps them.
+      long covered =
+          Math.min(oldestMillis, last.horizonMillis) - (last.horizonMillis - last.windowMillis);
+      window = Math.max(window, Math.max(last.windowMillis * 7 / 8, EPOCHS_AHEAD * covered));
+      if (covered < last.windowMillis / FAR_TOO_WIDE) {
+        window = Math.max(MIN_WINDOW_MILLIS, last.windowMillis / 2);
+      }
     }
     if (oldestMillis >= nowMillis - window) {
       // Nobody is behind. A limit would only hold back producers whose clocks run fast.

@@ -1,17 +1,17 @@
 package io.tidemark.coordinator.placement;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Placement.Member;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Gives less work to a node that cannot keep up while others can, whether it is slow or has a hot
@@ -99,7 +99,8 @@ final class Balance {
             .filter(workers::isUp)
             .max(Comparator.comparingDouble(this::busy))
             .filter(node -> weight(node) > LEAST_WEIGHT && !standing(node).warming)
-            .filter(node -> busy(node) > SATURATED && load.without(busy(node)) < HELD_UP * busy(node));
+            .filter(
+                node -> busy(node) > SATURATED && load.without(busy(node)) < HELD_UP * busy(node));
     if (!bottleneck.equals(suspect)) {
       suspect = bottleneck;
       suspectedNanos = generationNanos;
@@ -108,7 +109,8 @@ final class Balance {
     suspectedNanos = Math.min(suspectedNanos, generationNanos);
     Optional<NodeId> busiest =
         bottleneck.filter(_ ->
-            generationNanos > RELIEVE_AFTER_NANOS && generationNanos - suspectedNanos > SUSPICION_NANOS);
+            generationNanos > RELIEVE_AFTER_NANOS
+                && generationNanos - suspectedNanos > SUSPICION_NANOS);
     busiest.ifPresent(node -> {
       reweigh(node, (int) (weight(node) * load.without(busy(node)) / busy(node)), false);
       learnHotShards(placement);
@@ -163,7 +165,8 @@ final class Balance {
       // Every newcomer of a large cluster asks, so a few of the others stand for all.
       boolean warming =
           workers.known().stream()
-              .filter(other -> !other.equals(node) && standings.containsKey(other) && workers.isUp(other))
+              .filter(other ->
+                  !other.equals(node) && standings.containsKey(other) && workers.isUp(other))
               .limit(SAMPLE)
               .anyMatch(other -> busy(other) > IDLE);
       known = new Standing(incarnation, warming ? NEWCOMER_WEIGHT : Member.FULL_WEIGHT, warming);

@@ -86,6 +86,7 @@ final class SourcePump {
             ? lane.intake().poll(dataflow, epoch.plan.eventBudget() - events)
             : 0;
     events += read;
+    read += lane.intake().pollReplays(dataflow);
     if (dataflow.pendingBytes() > FLUSH_BYTES) {
       Dataflow.Output output = dataflow.flush();
       context.tenure().report(() -> listener.produced(epoch, output));

@@ -23,14 +23,10 @@ import java.util.stream.Collectors;
 public final class Intake {
   private static final int BATCH_EVENTS = 4096;
 
-  /** While live events keep a lane busy, replays get one turn in this many. */
-  private static final int REPLAY_TURN = 4;
-
   private final Connectors connectors;
   private final Clock clock;
   private final SortedMap<RelationId, SourceIntake> sources = new TreeMap<>();
   private long generation = -1;
-  private int turns;
 
   public Intake(Connectors connectors, Clock clock) {
     this.connectors = connectors;
@@ -58,7 +54,8 @@ public final class Intake {
   }
 
   /**
-   * Reads a batch, of no more than the budget, from each source, and returns the number of events.
+   * Reads a batch, of no more than the budget, from each source for the live views, and returns the
+   * number of events.
    */
   public int poll(Dataflow dataflow, int budget) {
     int batch = Math.min(BATCH_EVENTS, budget);
@@ -66,10 +63,17 @@ public final class Intake {
     for (SourceIntake source : sources.values()) {
       events += source.pollLive(batch, dataflow);
     }
-    if (events < batch || ++turns % REPLAY_TURN == 0) {
-      for (SourceIntake source : sources.values()) {
-        events += source.pollReplays(batch, dataflow);
-      }
+    return events;
+  }
+
+  /**
+   * Reads a batch of history for each new view that has budget left, and returns the number of
+   * events.
+   */
+  public int pollReplays(Dataflow dataflow) {
+    int events = 0;
+    for (SourceIntake source : sources.values()) {
+      events += source.pollReplays(SourceIntake.REPLAYED_PER_LIVE * BATCH_EVENTS, dataflow);
     }
     return events;
   }

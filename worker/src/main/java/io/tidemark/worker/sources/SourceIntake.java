@@ -14,6 +14,7 @@ import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SourceIntake implements AutoCloseable {
   /**
+   * A replay that runs at all may outpace the live cursor, or under overload it would never end.
+   */
+  static final int REPLAYED_PER_LIVE = 2;
+
+  /**
    * A replay this close is met by holding the live cursor, which it could otherwise chase for ever.
    */
   private static final long MEETING_DISTANCE = 20_000;
@@ -45,6 +51,10 @@ final class SourceIntake implements AutoCloseable {
   private final SortedMap<RelationId, Cursor> replays = new TreeMap<>();
   private final SortedSet<RelationId> joined = new TreeSet<>();
   private final Set<RelationId> liveViews = new HashSet<>();
+
+  /** How many more events each replay that runs may read in this epoch. */
+  private final Map<RelationId, Integer> allowances = new HashMap<>();
+
   private boolean reading;
   private long horizonMillis;
   private long openedNanos;
@@ -74,7 +84,11 @@ final class SourceIntake implements AutoCloseable {
     List.copyOf(replays.keySet()).stream()
         .filter(view -> !building.contains(view))
         .forEach(this::endReplay);
+    allowances.clear();
     for (EpochPlan.Replay replay : feed.replays()) {
+      if (replay.budget() > 0) {
+        allowances.put(replay.view(), replay.budget());
+      }
       if (!joined.contains(replay.view())) {
         replays
             .computeIfAbsent(replay.view(), _ -> new Cursor(connectors, source))
@@ -92,13 +106,16 @@ final class SourceIntake implements AutoCloseable {
   /** Reads a batch for the live views, and returns its size. */
   int pollLive(int maxEvents, Dataflow dataflow) {
     if (!reading
-        || (!replays.isEmpty()
+        || (!allowances.isEmpty()
             && clock.nanos() - openedNanos < MEETING_NANOS
             && isAnyReplayClose())) {
       return 0;
     }
-    return live.poll(
-        maxEvents, horizonMillis, new Ingestion(dataflow, source, liveViews::contains, true));
+    int events =
+        live.poll(
+            maxEvents, horizonMillis, new Ingestion(dataflow, source, liveViews::contains, true));
+    allowances.replaceAll((_, left) -> left + REPLAYED_PER_LIVE * events);
+    return events;
   }
 
   /** Reads a batch for each view that replays history, and returns the total size. */
@@ -108,14 +125,16 @@ final class SourceIntake implements AutoCloseable {
     }
     int events = 0;
     for (Map.Entry<RelationId, Cursor> replay : replays.entrySet()) {
-      replay.getValue().limit(live.positions());
-      events +=
-          replay
-              .getValue()
-              .poll(
-                  maxEvents,
-                  SourceReader.UNLIMITED,
-                  new Ingestion(dataflow, source, replay.getKey()::equals, false));
+      RelationId view = replay.getKey();
+      int allowance = allowances.getOrDefault(view, 0);
+      if (allowance > 0) {
+        replay.getValue().limit(live.positions());
+        Ingestion sink = new Ingestion(dataflow, source, view::equals, false);
+        int read =
+            replay.getValue().poll(Math.min(maxEvents, allowance), SourceReader.UNLIMITED, sink);
+        allowances.put(view, allowance - read);
+        events += read;
+      }
     }
     joinLevelReplays();
     return events;
