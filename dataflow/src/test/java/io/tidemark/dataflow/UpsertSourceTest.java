@@ -1,5 +1,14 @@
 package io.tidemark.dataflow;
 
+import java.util.function.BinaryOperator;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.HashMap;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -34,9 +43,60 @@ class UpsertSourceTest {
   }
 
   @Test
-  void aTombstoneFreesTheRow() {
-    int empty = engine.commit().storedRows();
-    send("a,2,0,1,0,f");
-    assertThat(send("a,NULL,0,1,1,t").storedRows()).isEqualTo(empty);
+  void anOlderRecordOfAnotherPartitionLeavesADeletedKeyDeleted() {
+    send("a,2,1,10,0,f", "a,NULL,1,50,1,t", "b,NULL,1,50,2,t");
+    assertThat(send("a,1,0,40,7,f", "b,1,0,40,8,f").read("prices")).isEmpty();
+    assertThat(send("a,3,0,60,9,f").read("total")).containsExactly("1,3");
+  }
+
+  @Test
+  void aDeletedKeyKeepsOneTombstoneUntilItComesBack() {
+    int oneKey = send("a,2,0,1,0,f").storedRows();
+    send("b,2,0,1,1,f");
+    assertThat(send("b,NULL,0,1,2,t").storedRows()).isEqualTo(oneKey + 1);
+    assertThat(send("b,3,0,1,3,f").storedRows()).isEqualTo(oneKey + 1);
+  }
+
+  @Test
+  void howPartitionsInterleaveAndWhereEpochsEndDoesNotMatter() {
+    Random random = new Random(1);
+    Map<String, Event> latestInTime = new TreeMap<>();
+    Map<List<Object>, Event> lastInPartition = new HashMap<>();
+    List<String> epoch = new ArrayList<>();
+    for (int offset = 0; offset < 3000; offset++) {
+      Event event =
+          new Event(
+              "k" + (offset / 10 + random.nextInt(5)),
+              random.nextInt(3),
+              random.nextInt(6),
+              offset,
+              random.nextInt(3) == 0);
+      latestInTime.merge(
+          event.key(),
+          event,
+          BinaryOperator.maxBy(
+              Comparator.comparingInt(Event::time).thenComparingInt(Event::partition)));
+      lastInPartition.put(List.of(event.key(), event.partition()), event);
+      epoch.add(event.toString());
+      if (random.nextInt(20) == 0) {
+        Collections.shuffle(epoch, random);
+        assertThat(send(epoch.toArray(String[]::new)).read("prices"))
+            .containsExactlyInAnyOrderElementsOf(
+                latestInTime.values().stream()
+                    .map(top -> lastInPartition.get(List.of(top.key(), top.partition())))
+                    .filter(last -> !last.tombstone())
+                    .map(last -> last.key() + "," + last.offset())
+                    .toList());
+        epoch.clear();
+      }
+    }
+  }
+
+  /** Its price is its offset. */
+  private record Event(String key, int partition, int time, int offset, boolean tombstone) {
+    @Override
+    public String toString() {
+      return "%s,%d,%d,%d,%d,%s".formatted(key, offset, partition, time, offset, tombstone ? "t" : "f");
+    }
   }
 }

@@ -101,6 +101,14 @@ final class Builds {
     return replays;
   }
 
+  /** Returns where the started views that read a source begin. Offsets that they lack are 0. */
+  List<long[]> startsOf(Catalog catalog, RelationId source) {
+    return started.entrySet().stream()
+        .filter(build -> ((Relation.View) catalog.get(build.getKey())).reads().contains(source))
+        .map(build -> build.getValue().starts.getOrDefault(source, new long[0]))
+        .toList();
+  }
+
   /**
    * Publishes the builds whose views are all level with the rest in an epoch that is committing.
    */
@@ -173,11 +181,15 @@ final class Builds {
     for (RelationId source : inputs) {
       SourceMonitor.Found found = watch.found(source);
       SourceProgress progress = sources.get(source);
-      if (found == null || progress == null || !isReplayed(catalog, source)) {
+      if (found == null || progress == null) {
         continue;
       }
-
-      List<Integer> gone = Offsets.behind(progress.origins(), found.starts());
+      boolean replayed = isReplayed(catalog, source);
+      if (!replayed && hasPublishedReader(catalog, source)) {
+        continue;
+      }
+      long[] needed = replayed ? progress.origins() : progress.offsets();
+      List<Integer> gone = Offsets.behind(needed, found.starts());
       if (gone.isEmpty()) {
         continue;
       }
@@ -188,7 +200,7 @@ final class Builds {
                 .formatted(catalog.get(source).name(), gone));
         return null;
       }
-      course.starts.put(source, Offsets.later(progress.origins(), found.starts()));
+      course.starts.put(source, Offsets.later(needed, found.starts()));
     }
     return course;
   }
@@ -251,10 +263,6 @@ final class Builds {
   }
 
   /** Returns whether anything that queries can see needs a source's events. */
-  static boolean isLive(Catalog catalog, RelationId source) {
-    return Upserts.feed(catalog.get(source)) || hasPublishedReader(catalog, source);
-  }
-
   static boolean hasPublishedReader(Catalog catalog, RelationId source) {
     return catalog.views().anyMatch(view -> !view.building() && view.reads().contains(source));
   }

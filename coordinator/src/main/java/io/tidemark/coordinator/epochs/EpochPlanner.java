@@ -81,7 +81,7 @@ final class EpochPlanner {
 
     SortedMap<RelationId, Long> oldest = new TreeMap<>();
     sources.forEach((id, progress) -> {
-      if (isReadable(catalog, id) && Builds.isLive(catalog, id) && !watch.isUnreachable(id)) {
+      if (isReadable(catalog, id) && Builds.hasPublishedReader(catalog, id) && !watch.isUnreachable(id)) {
         oldest.put(id, oldestUnreadMillis(stamp.generation(), id, progress));
       }
     });
@@ -116,15 +116,16 @@ final class EpochPlanner {
     SourceProgress progress = requireNonNull(sources.get(source));
     List<EpochPlan.Replay> replays =
         builds.replays(catalog, source, progress, pacing.replayBudget(workers.worstStrain()));
-    boolean live = Builds.isLive(catalog, source);
+    boolean live = Builds.hasPublishedReader(catalog, source);
     long[] starts = progress.offsets();
     int[] marks = progress.marks();
-    if (!live && replays.size() == 1) {
+    List<long[]> builders = builds.startsOf(catalog, source);
+    if (!live && builders.size() == 1) {
       // Nothing depends on the events before the only view's start, which may be gone.
-      starts = Offsets.later(starts, replays.getFirst().starts());
+      starts = Offsets.later(starts, builders.getFirst());
       marks = Arrays.equals(starts, progress.offsets()) ? marks : new int[0];
     }
-    boolean reading = isReadable(catalog, source) && (live || !replays.isEmpty());
+    boolean reading = isReadable(catalog, source) && (live || !builders.isEmpty());
     return new EpochPlan.Feed(
         source, progress.identity(), starts, marks, reading, horizonMillis, replays);
   }

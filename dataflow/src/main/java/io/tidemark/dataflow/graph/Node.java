@@ -93,8 +93,8 @@ public sealed interface Node {
     }
   }
 
-  /** Keeps the current rows of an upsert source. */
-  record Upserting(Input input, TableId table) implements Unary {}
+  /** Keeps the current rows of an upsert source, and when its other keys were deleted. */
+  record Upserting(Input input, TableId table, TableId tombstones) implements Unary {}
 
   /** Keeps a view's rows, each with its count, where no aggregate's table can serve. */
   record Storing(Input input, TableId table) implements Unary {}

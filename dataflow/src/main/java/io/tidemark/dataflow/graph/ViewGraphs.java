@@ -54,7 +54,8 @@ public final class ViewGraphs {
     Node node =
         new Node.Upserting(
             new Input(List.of(events(source, Upserts.eventTypes(source))), byKey),
-            new TableId(source.id(), ViewGraph.STORED_PART, false));
+            new TableId(source.id(), ViewGraph.STORED_PART, false),
+ new TableId(source.id(), ViewGraph.FIRST_OPERATOR_PART, false));
     return new ViewGraph(
         source,
         List.of(node),

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.storage.ShardWriter;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.bytes.Scratch;
@@ -17,11 +18,16 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Keeps the last record of each key of an upsert source. Offsets order the records of a partition.
- * A key that moves, as when partitions are added, goes by record time, which is therefore stored
- * behind each row.
+ * Keeps the last record of each key of an upsert source. A key belongs to the partition that holds
+ * its greatest record time, or among equals to the highest, and there the last offset wins. The
+ * result does not depend on how the partitions' records interleave, provided that the partition and
+ * that time are remembered: they are stored behind each row, and for a deleted key in a table of
+ * tombstones.
  */
 final class UpsertRunner implements NodeRunner {
+  /** Stands for a key's stored record where a row of the batch is expected. */
+  private static final int STORED = -1;
+
   private final Node.Upserting node;
   private final RowReader reader;
   private final CountedRows events;
@@ -29,7 +35,13 @@ final class UpsertRunner implements NodeRunner {
   private final int width;
   private final KeyTable distinctKeys = new KeyTable();
   private final BytesVector before = new BytesVector();
+  private final BytesVector tombstones = new BytesVector();
   private int[] numbers = {};
+
+  /** By key: its greatest time, the partition that holds it, and the batch's last row there. */
+  private long[] times = {};
+
+  private long[] owners = {};
   private int[] latest = {};
 
   UpsertRunner(Node.Upserting node, RowReader reader) {
@@ -45,50 +57,99 @@ final class UpsertRunner implements NodeRunner {
   @Override
   public void run(Turn turn, List<Records> inputs, Audience audience) {
     Batch batch = events.decode(inputs.getFirst().keys, inputs.getFirst().values);
-    BytesVector keys = findLatest(batch);
+    numbers = Scratch.atLeast(numbers, batch.size());
+    distinctKeys.clear();
+    distinctKeys.intern(format.encodeKeys(batch.columns(), null, batch.size()), numbers);
+    BytesVector keys = distinctKeys.keys();
     before.clear();
+    tombstones.clear();
     turn.state().get(node.table(), keys, before);
-    BytesVector after = format.encodeRests(batch.columns(), latest, keys.size);
-    Vector[] stored = format.decode(keys, before, null, keys.size);
+    turn.state().get(node.tombstones(), keys, tombstones);
+    BytesVector after = winners(batch, keys);
+    BytesVector deleted = new BytesVector();
     for (int key = 0; key < keys.size; key++) {
-      if (!before.isNull(key) && isOlder(batch.columns(), latest[key], stored, key)) {
-        after.setFrom(key, before, key);
-      } else if (field(batch.columns(), Upserts.TOMBSTONE, latest[key]) != 0) {
+      boolean isDeleted =
+          latest[key] == STORED
+              ? before.isNull(key)
+              : field(batch.columns(), Upserts.TOMBSTONE, latest[key]) != 0;
+      if (isDeleted) {
+        deleted.addFrom(after, key);
         after.setNull(key);
+      } else {
+        deleted.addNull();
       }
     }
+    storeTombstones(turn.state(), keys, deleted);
     new Replacements(keys, before, after).apply(turn.state(), node.table(), reader, audience);
   }
 
-  /** Returns the distinct keys, and notes each one's last record. */
-  private BytesVector findLatest(Batch batch) {
+  /** Returns each key's last record, new or stored. */
+  private BytesVector winners(Batch batch, BytesVector keys) {
+    BytesVector known = new BytesVector();
+    for (int key = 0; key < keys.size; key++) {
+      known.addFrom(before.isNull(key) ? tombstones : before, key);
+    }
+    findOwners(batch, format.decode(keys, known, null, keys.size), known);
+
     Vector[] columns = batch.columns();
-    numbers = Scratch.atLeast(numbers, batch.size());
-    latest = Scratch.atLeast(latest, batch.size());
-    distinctKeys.clear();
-    distinctKeys.intern(format.encodeKeys(columns, null, batch.size()), numbers);
-    Arrays.fill(latest, 0, distinctKeys.size(), -1);
+    latest = Scratch.atLeast(latest, keys.size);
+    Arrays.fill(latest, 0, keys.size, STORED);
     for (int row = 0; row < batch.size(); row++) {
-      int rival = latest[numbers[row]];
-      if (rival < 0 || follows(columns, row, rival)) {
-        latest[numbers[row]] = row;
+      int key = numbers[row];
+      if (field(columns, Upserts.PARTITION, row) == owners[key]
+          && (latest[key] == STORED
+              || field(columns, Upserts.OFFSET, row) > field(columns, Upserts.OFFSET, latest[key]))) {
+        latest[key] = row;
+        ((LongVector) columns[width + Upserts.TIME_MILLIS]).values[row] = times[key];
       }
     }
-    return distinctKeys.keys();
+
+    int[] rows = Arrays.stream(latest, 0, keys.size).map(row -> row == STORED ? 0 : row).toArray();
+    BytesVector winners = format.encodeRests(columns, rows, keys.size);
+    for (int key = 0; key < keys.size; key++) {
+      if (latest[key] == STORED) {
+        winners.setFrom(key, known, key);
+      }
+    }
+    return winners;
   }
 
-  private boolean follows(Vector[] columns, int row, int other) {
-    int order =
-        field(columns, Upserts.PARTITION, row) == field(columns, Upserts.PARTITION, other)
-            ? Upserts.OFFSET
-            : Upserts.TIME_MILLIS;
-    return field(columns, order, row) > field(columns, order, other);
+  private void findOwners(Batch batch, Vector[] stored, BytesVector known) {
+    times = Scratch.atLeast(times, known.size);
+    owners = Scratch.atLeast(owners, known.size);
+    Arrays.fill(times, 0, known.size, Long.MIN_VALUE);
+    Arrays.fill(owners, 0, known.size, -1);
+    for (int key = 0; key < known.size; key++) {
+      if (!known.isNull(key)) {
+        claim(key, stored, key);
+      }
+    }
+    for (int row = 0; row < batch.size(); row++) {
+      claim(numbers[row], batch.columns(), row);
+    }
   }
 
-  private boolean isOlder(Vector[] event, int eventRow, Vector[] stored, int storedRow) {
-    return field(stored, Upserts.PARTITION, storedRow) != field(event, Upserts.PARTITION, eventRow)
-        && field(stored, Upserts.TIME_MILLIS, storedRow)
-            > field(event, Upserts.TIME_MILLIS, eventRow);
+  private void claim(int key, Vector[] records, int row) {
+    long time = field(records, Upserts.TIME_MILLIS, row);
+    long partition = field(records, Upserts.PARTITION, row);
+    if (time > times[key] || (time == times[key] && partition > owners[key])) {
+      times[key] = time;
+      owners[key] = partition;
+    }
+  }
+
+  private void storeTombstones(ShardWriter state, BytesVector keys, BytesVector deleted) {
+    BytesVector changedKeys = new BytesVector();
+    BytesVector changes = new BytesVector();
+    for (int key = 0; key < keys.size; key++) {
+      if (latest[key] != STORED && !(deleted.isNull(key) && tombstones.isNull(key))) {
+        changedKeys.addFrom(keys, key);
+        changes.addFrom(deleted, key);
+      }
+    }
+    if (changes.size > 0) {
+      state.put(node.tombstones(), changedKeys, changes);
+    }
   }
 
   private long field(Vector[] columns, int position, int row) {

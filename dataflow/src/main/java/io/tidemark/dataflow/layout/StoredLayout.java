@@ -37,7 +37,7 @@ public sealed interface StoredLayout permits GroupedLayout, CountedLayout, Keyed
   static StoredLayout of(ViewGraph graph) {
     return switch (graph.nodes().getLast()) {
       case Node.Grouping grouping -> new GroupedLayout(graph.relation(), grouping, graph.output());
-      case Node.Upserting(Input input, TableId table) ->
+      case Node.Upserting(Input input, TableId table, _) ->
           new KeyedLayout(
               graph.relation(),
               table,

@@ -57,6 +57,7 @@ class PipelinesTest {
     kafka.createTopic("prices", 1);
     run(source("prices", "sku text PRIMARY KEY, price int", ", envelope = 'upsert'"));
     run(source("prices", "price int", "").replace("SOURCE prices", "SOURCE price_log"));
+    run(source("prices", "sku text PRIMARY KEY, price int", ", envelope = 'upsert'").replace("SOURCE prices", "SOURCE unread"));
     run("CREATE MATERIALIZED VIEW seen AS SELECT count(*) FROM price_log");
     send("prices", "a", "{\"price\": 1}");
     send("prices", "{\"sku\": \"b\"}", "{\"price\": 2}");
@@ -65,6 +66,10 @@ class PipelinesTest {
     send("prices", "b", "{\"price\": \"dear\"}");
     long last = send("prices", "c", null);
     run("SELECT wait_for_offset('price_log', 0, %d)".formatted(last));
+    assertThat(run("SELECT next_offset FROM tidemark.source_offsets WHERE source = 'prices'"))
+        .containsExactly("0");
+    run("CREATE MATERIALIZED VIEW skus AS SELECT count(*) FROM prices");
+    assertThat(run("SELECT * FROM skus")).containsExactly("2");
     assertThat(run("SELECT * FROM prices ORDER BY sku")).containsExactly("a|4", "b|2");
     assertThat(run("SELECT event_offset FROM tidemark.rejected_events WHERE source = 'prices'"))
         .containsExactly("4");
@@ -82,14 +87,19 @@ class PipelinesTest {
     run("CREATE INDEX ON prices (price)");
     assertThatThrownBy(() -> run("CREATE MATERIALIZED VIEW recent AS SELECT * FROM price_log"))
         .hasMessageContaining("history");
+    assertThatThrownBy(() -> run("CREATE MATERIALIZED VIEW late AS SELECT * FROM unread"))
+        .hasMessageContaining("history");
+    run("CREATE MATERIALIZED VIEW late WITH (history = 'available') AS SELECT * FROM unread");
     run("CREATE MATERIALIZED VIEW recent WITH (history = 'available') AS SELECT * FROM price_log");
-    run(
-        "SELECT wait_for_offset('price_log', 0, %d)"
-            .formatted(send("prices", "b", "{\"price\": 6}")));
+    long added = send("prices", "b", "{\"price\": 6}");
+    for (String source : List.of("prices", "price_log", "unread")) {
+      run("SELECT wait_for_offset('%s', 0, %d)".formatted(source, added));
+    }
     assertThat(run("SELECT * FROM total")).containsExactly("10");
     assertThat(run("SELECT sku FROM prices WHERE price = 6")).containsExactly("b");
     assertThat(run("SELECT price FROM prices WHERE sku = 'a'")).containsExactly("4");
     assertThat(run("SELECT * FROM recent")).containsExactly("6");
+    assertThat(run("SELECT * FROM late")).containsExactly("b|6");
   }
 
   @Test
@@ -173,11 +183,9 @@ class PipelinesTest {
         .formatted(topic, columns, kafka.address(), options);
   }
 
-  /** Returns the record's offset once it is in the tables. */
+  /** Returns the record's offset. */
   private static long send(String topic, String key, String value) throws Exception {
-    RecordMetadata sent = producer.send(new ProducerRecord<>(topic, key, value)).get();
-    run("SELECT wait_for_offset('%s', 0, %d)".formatted(topic, sent.offset()));
-    return sent.offset();
+    return producer.send(new ProducerRecord<>(topic, key, value)).get().offset();
   }
 
   private static List<String> run(String sql) throws SQLException {
