@@ -4,7 +4,6 @@ import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -18,12 +17,6 @@ import java.util.function.Predicate;
 public interface Dataflow {
   /** The shard that holds users' tables and every operator without a key. */
   int SINGLETON_SHARD = 0;
-
-  /** Returns the number of the last stage, which is at least 1 and the same on every node. */
-  int lastStage();
-
-  /** Returns the columns of a source that some view reads. Others need not be decoded. */
-  BitSet columnsRead(RelationId source);
 
   /**
    * Runs stage 0 for events of a source. Columns that are not read may be empty vectors.

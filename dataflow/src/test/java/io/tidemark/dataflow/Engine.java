@@ -63,6 +63,7 @@ final class Engine {
 
   private final Set<RelationId> finished = new HashSet<>();
   private Catalog catalog = Catalog.EMPTY;
+  private DataflowPlan plan;
   private List<Dataflow> lanes = List.of();
   private long epoch;
   private long nextOffset;
@@ -96,7 +97,7 @@ final class Engine {
 
   private Engine adopt(Catalog next) {
     catalog = next;
-    DataflowPlan plan =
+    plan =
         new DataflowPlan(
             catalog,
             shards.size(),
@@ -204,7 +205,7 @@ final class Engine {
     writes.forEach(Runnable::run);
     writes.clear();
     Dataflow.EpochContext context = context();
-    for (int stage = 1; stage <= lanes.getFirst().lastStage(); stage++) {
+    for (int stage = 1; stage <= plan.lastStage(); stage++) {
       lanes.forEach(this::flush);
       for (int shard = 0; shard < shards.size(); shard++) {
         anyLane().runStage(stage, shard, takeParcels(stage, shard), shards.get(shard), context);
@@ -224,7 +225,7 @@ final class Engine {
       Events events = history.get(i);
       Batch batch = Rows.toBatch(catalog.get(events.source()).types(), events.rows(), null);
       Dataflow lane = anyLane();
-      BitSet read = lane.columnsRead(events.source());
+      BitSet read = plan.columnsRead(events.source());
       IntStream.range(0, batch.columns().length)
           .filter(c -> !read.get(c))
           .forEach(c -> batch.column(c).clear());
@@ -359,6 +360,6 @@ final class Engine {
   }
 
   int lastStage() {
-    return lanes.getFirst().lastStage();
+    return plan.lastStage();
   }
 }

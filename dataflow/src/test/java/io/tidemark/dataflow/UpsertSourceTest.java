@@ -1,17 +1,17 @@
 package io.tidemark.dataflow;
 
-import java.util.function.BinaryOperator;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.HashMap;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.Test;
 
 class UpsertSourceTest {
@@ -96,7 +96,8 @@ class UpsertSourceTest {
   private record Event(String key, int partition, int time, int offset, boolean tombstone) {
     @Override
     public String toString() {
-      return "%s,%d,%d,%d,%d,%s".formatted(key, offset, partition, time, offset, tombstone ? "t" : "f");
+      return "%s,%d,%d,%d,%d,%s"
+          .formatted(key, offset, partition, time, offset, tombstone ? "t" : "f");
     }
   }
 }

@@ -30,6 +30,7 @@ final class Database {
   final ShardRequests requests = Requests.create();
   private final List<? extends ShardWriter> shards;
   private Catalog catalog = Catalog.EMPTY;
+  private DataflowPlan plan;
   private Dataflow dataflow;
   private int firstNewId;
   private long epoch;
@@ -73,7 +74,8 @@ final class Database {
       catalog = catalog.adding(create.relation());
       catalog.builds().forEach(build -> catalog = catalog.publishing(build));
     }
-    dataflow = DataflowPlan.of(catalog, shards.size()).newDataflow();
+    plan = DataflowPlan.of(catalog, shards.size());
+    dataflow = plan.newDataflow();
     runEpoch();
     return this;
   }
@@ -119,7 +121,7 @@ final class Database {
   private void runEpoch() {
     Dataflow.EpochContext context = new Dataflow.EpochContext(++epoch, this::phase);
     Map<List<Integer>, List<byte[]>> parcels = new HashMap<>();
-    for (int stage = 1; stage <= dataflow.lastStage(); stage++) {
+    for (int stage = 1; stage <= plan.lastStage(); stage++) {
       for (Dataflow.Parcel parcel : dataflow.flush().parcels()) {
         parcels
             .computeIfAbsent(List.of(parcel.stage(), parcel.shard()), _ -> new ArrayList<>())

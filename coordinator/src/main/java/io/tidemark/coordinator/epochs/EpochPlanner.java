@@ -81,7 +81,9 @@ final class EpochPlanner {
 
     SortedMap<RelationId, Long> oldest = new TreeMap<>();
     sources.forEach((id, progress) -> {
-      if (isReadable(catalog, id) && Builds.hasPublishedReader(catalog, id) && !watch.isUnreachable(id)) {
+      if (isReadable(catalog, id)
+          && Builds.hasPublishedReader(catalog, id)
+          && !watch.isUnreachable(id)) {
         oldest.put(id, oldestUnreadMillis(stamp.generation(), id, progress));
       }
     });

@@ -55,7 +55,7 @@ public final class ViewGraphs {
         new Node.Upserting(
             new Input(List.of(events(source, Upserts.eventTypes(source))), byKey),
             new TableId(source.id(), ViewGraph.STORED_PART, false),
- new TableId(source.id(), ViewGraph.FIRST_OPERATOR_PART, false));
+            new TableId(source.id(), ViewGraph.FIRST_OPERATOR_PART, false));
     return new ViewGraph(
         source,
         List.of(node),

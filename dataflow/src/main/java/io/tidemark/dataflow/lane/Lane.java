@@ -15,7 +15,6 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Vector;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -51,16 +50,6 @@ public final class Lane implements Dataflow {
         wiring.settle();
       }
     }
-  }
-
-  @Override
-  public int lastStage() {
-    return schedule.lastStage();
-  }
-
-  @Override
-  public BitSet columnsRead(RelationId source) {
-    return schedule.columnsRead(source);
   }
 
   @Override

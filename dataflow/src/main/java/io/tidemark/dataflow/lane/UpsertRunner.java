@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.storage.ShardWriter;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.bytes.Scratch;
@@ -9,6 +8,7 @@ import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.layout.CountedRows;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.plan.Upserts;
+import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
@@ -98,7 +98,8 @@ final class UpsertRunner implements NodeRunner {
       int key = numbers[row];
       if (field(columns, Upserts.PARTITION, row) == owners[key]
           && (latest[key] == STORED
-              || field(columns, Upserts.OFFSET, row) > field(columns, Upserts.OFFSET, latest[key]))) {
+              || field(columns, Upserts.OFFSET, row)
+                  > field(columns, Upserts.OFFSET, latest[key]))) {
         latest[key] = row;
         ((LongVector) columns[width + Upserts.TIME_MILLIS]).values[row] = times[key];
       }

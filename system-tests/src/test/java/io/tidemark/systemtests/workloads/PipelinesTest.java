@@ -18,7 +18,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -57,7 +56,9 @@ class PipelinesTest {
     kafka.createTopic("prices", 1);
     run(source("prices", "sku text PRIMARY KEY, price int", ", envelope = 'upsert'"));
     run(source("prices", "price int", "").replace("SOURCE prices", "SOURCE price_log"));
-    run(source("prices", "sku text PRIMARY KEY, price int", ", envelope = 'upsert'").replace("SOURCE prices", "SOURCE unread"));
+    run(
+        source("prices", "sku text PRIMARY KEY, price int", ", envelope = 'upsert'")
+            .replace("SOURCE prices", "SOURCE unread"));
     run("CREATE MATERIALIZED VIEW seen AS SELECT count(*) FROM price_log");
     send("prices", "a", "{\"price\": 1}");
     send("prices", "{\"sku\": \"b\"}", "{\"price\": 2}");

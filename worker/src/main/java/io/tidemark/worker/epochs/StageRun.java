@@ -80,7 +80,7 @@ final class StageRun {
           parcels.getOrDefault(shards[i], List.of()),
           shard.writer(),
           epochContext);
-      if (stage == dataflow.lastStage()) {
+      if (stage == epoch.program.plan().lastStage()) {
         deltas.add(shard.seal(epoch.stamp()));
       }
       running.remove(i);
