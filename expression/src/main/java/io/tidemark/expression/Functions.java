@@ -24,6 +24,15 @@ import org.jspecify.annotations.Nullable;
  * position} (the needle, then the text).
  */
 public final class Functions {
+  /** Yields its argument, or NULL where that fails. */
+  public static final String VALUE_OR_NULL = "value or null";
+
+  /** Yields as text the error with which its argument fails, or NULL. */
+  public static final String ERROR_OF = "error of";
+
+  /** Raises the error that {@link #ERROR_OF} has caught, and is true for NULL. */
+  public static final String RAISE = "raise if any";
+
   private static final Map<String, SqlType> OF_THE_EPOCH =
       Map.of("now", SqlType.TIMESTAMPTZ, "current_epoch", SqlType.BIGINT);
 

@@ -248,3 +248,35 @@ select b from t where a / b is not null group by b having null is not null
 select count(*) from t where 1 / b = 1 and null
 select scale(round(1.5, 5000)), scale(trunc(a, 20000)), round(('6' || repeat('0', 2100))::numeric, -2101) > 0, round(1e2100, -2101) from v
 select a, sum(b * interval '1 month 1 day 1 hour'), avg(b * interval '1 month 1 day 1 hour'), sum(distinct a * interval '1 day') from t group by a
+select (select count(*) from t where t.a = s.a and 6 / t.b > 1) from (values (1), (2)) s (a) order by a
+select (select count(*) from t where t.a = s.a and 6 / t.b > 1) from (values (1), (3)) s (a) order by a
+select (select sum(t.a * 1000000000) from t where t.a = s.a) from (values (1), (2), (7)) s (a) order by a
+select (select sum(t.a * 1000000000) from t where t.a = s.a) from (values (1), (3)) s (a) order by a
+select (select sum(6 / b) filter (where b <> 0) from t where t.a = s.a) from (values (1), (3)) s (a) order by a
+select (select w.x::int from (values (1, '7'), (2, 'x')) w (k, x) where w.k = s.a) from (values (1), (3)) s (a) order by a
+select (select w.x::int from (values (1, '7'), (2, 'x')) w (k, x) where w.k = s.a) from (values (1), (2)) s (a) order by a
+select (select c from t where t.a = s.a order by 6 / t.b limit 1) from (values (1), (2)) s (a) order by a
+select (select c from t where t.a = s.a order by 6 / t.b limit 1) from (values (1), (3)) s (a) order by a
+select (select c from t where t.a = s.a and 6 / t.b > 0 order by c desc limit 1) from (values (1), (2)) s (a) order by a
+select (select count(*) from (select distinct 6 / b from t where t.a = s.a) d) from (values (1), (2)) s (a) order by a
+select (select count(*) from (select distinct 6 / b from t where t.a = s.a) d) from (values (1), (3)) s (a) order by a
+select (select count(*) from t join u on t.a = u.a + 0 or t.b = 0 where t.a = s.a and u.b / t.b >= 0) from (values (1), (2)) s (a) order by a
+select case when a <> 0 then (select max(u.b / v.a) from u) end from v order by a
+select case when a > 9 then (select sum(6 / b) from t) end from v order by a
+select case when a > 2 then (select sum(6 / b) from t) end from v order by a
+select case when a <> 0 then (select count(*) from u where u.a = 2 / v.a) end from v order by a
+select (select count(*) from u where v.a <> 0 and u.a = 2 / v.a) from v order by a
+select (select count(*) from u where u.a = 2 / v.a) from v order by a
+select case when a <> 0 then 2 / a in (select a from u) end from v order by a
+select 2 / a in (select a from u) from v order by a
+select case when a > 9 then a in (select 6 / b from t) end from v order by a
+select a in (select 6 / b from t) from v order by a
+select a from v where a < 3 and b in (select 2 / t.b from t where t.a = v.a) order by a
+select a from v where b in (select 2 / t.b from t where t.a = v.a) order by a
+select a from v where a < 3 and exists (select from t where t.a = v.a group by t.c having sum(6 / t.b) > 3) order by a
+select a from v where exists (select from t where t.a = v.a group by t.c having sum(6 / t.b) > 3) order by a
+select a from v where not exists (select from t where t.a = v.a and 6 / t.b > 3) order by a
+select (select sum(6 / b) from t) from nothing
+select (select (select max(6 / t.b) from t where t.a = v.a) from v where v.a = s.a) from (values (1), (2)) s (a) order by a
+select (select (select max(6 / t.b) from t where t.a = v.a) from v where v.a = s.a) from (values (1), (3)) s (a) order by a
+select a from v where a < 3 and b = (select max(2 / t.b) - 1 from t where t.a = v.a) order by a

@@ -17,6 +17,17 @@ public final class SqlException extends RuntimeException {
     return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, construct + " is not supported");
   }
 
+  /** Reads what {@link #toText} wrote. */
+  public static SqlException fromText(String text) {
+    String[] parts = text.split(" ", 2);
+    return new SqlException(SqlState.valueOf(parts[0]), parts[1]);
+  }
+
+  /** Returns the error as a value that can be stored or passed on. */
+  public String toText() {
+    return state.name() + " " + getMessage();
+  }
+
   public SqlState state() {
     return state;
   }

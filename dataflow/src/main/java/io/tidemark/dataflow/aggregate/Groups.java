@@ -14,7 +14,6 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.util.BitSet;
@@ -89,7 +88,7 @@ final class Groups {
   /** Adds rows whose arguments could not be computed, with one error for each. */
   void addFailed(Batch rows, int[] rowGroups, List<SqlException> rowErrors) {
     errorTexts.clear();
-    rowErrors.forEach(error -> errorTexts.add(error.state().name() + " " + error.getMessage()));
+    rowErrors.forEach(error -> errorTexts.add(error.toText()));
     selection.reset(rows.size(), rowGroups, rows.weights());
     errors.add(selection, errorTexts);
     hasErrors = true;
@@ -179,8 +178,7 @@ final class Groups {
     errors.results(size, errorTexts, failures);
     for (int group = 0; group < size; group++) {
       if (!errorTexts.isNull(group)) {
-        String[] parts = errorTexts.text(group).split(" ", 2);
-        failures.fail(group, new SqlException(SqlState.valueOf(parts[0]), parts[1]));
+        failures.fail(group, SqlException.fromText(errorTexts.text(group)));
       }
     }
   }

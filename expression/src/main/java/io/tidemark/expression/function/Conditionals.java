@@ -1,5 +1,6 @@
 package io.tidemark.expression.function;
 
+import io.tidemark.expression.Functions;
 import static io.tidemark.types.SqlType.BOOLEAN;
 
 import io.tidemark.expression.CastContext;
@@ -43,10 +44,20 @@ final class Conditionals {
     registry.add(
         "at most one row",
         Overload.byRow(List.of(SqlType.BIGINT), BOOLEAN, a -> atMostOneRow(a.integer(0))));
+    registry.addGeneric(Functions.VALUE_OR_NULL, arguments -> Overload.of(arguments, arguments.getFirst(), COMPILED_ELSEWHERE));
+    registry.addGeneric(Functions.ERROR_OF, arguments -> Overload.of(arguments, SqlType.TEXT, COMPILED_ELSEWHERE));
+    registry.add(Functions.RAISE, Overload.of(List.of(SqlType.TEXT), BOOLEAN, Arguments.longKernel(Conditionals::raise)).seeingNulls());
     addChoice(registry, "coalesce", COMPILED_ELSEWHERE);
     addChoice(registry, "least", extreme(-1));
     addChoice(registry, "greatest", extreme(1));
     registry.addGeneric("nullif", arguments -> arguments.size() == 2 ? nullIf(arguments) : null);
+  }
+
+  private static long raise(Arguments error) {
+    if (!error.isNull(0)) {
+      throw SqlException.fromText(error.text(0));
+    }
+    return 1;
   }
 
   /** Guards the value of a scalar subquery, given its number of rows. */

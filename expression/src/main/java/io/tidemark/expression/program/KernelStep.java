@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Applies a function to its arguments. */
 final class KernelStep extends Step {
-  /** Bounds a query's results. Whether a row fails in a view must not depend on its batch. */
+  
   private static final int MAX_STRICT_BYTES = 64 << 20;
 
   private final Kernel kernel;
@@ -29,7 +29,7 @@ final class KernelStep extends Step {
   @Override
   void run(Program program, int[] rows, int count) {
     result.reset(program.input.size());
-    if (!program.tolerant && result instanceof BytesVector strings) {
+    if (program.boundsStrings && result instanceof BytesVector strings) {
       strings.maxBytes = MAX_STRICT_BYTES;
     }
     for (int i = 0; i < operands.length; i++) {

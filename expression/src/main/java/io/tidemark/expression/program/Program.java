@@ -17,6 +17,9 @@ public final class Program {
   private final Vector[] results;
   private int[] allRows = {0};
 
+  /** Strings are bounded in a query. Whether a row fails in a view must not depend on its batch. */
+  boolean boundsStrings;
+
   Batch input = new Batch(new Vector[0], 0);
   Vector[] parameters = new Vector[0];
 
@@ -30,6 +33,7 @@ public final class Program {
   /** Without {@code hoistsConstants}, the program runs on one row only and is itself a constant. */
   Program(List<Expr> expressions, boolean tolerant, boolean hoistsConstants) {
     this.tolerant = tolerant;
+boundsStrings = !tolerant;
     Compiler compiler = new Compiler(block, hoistsConstants);
     outputs = expressions.stream().map(compiler::compile).toArray(Step[]::new);
     results = new Vector[outputs.length];

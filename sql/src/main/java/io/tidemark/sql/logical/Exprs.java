@@ -73,6 +73,11 @@ public final class Exprs {
     return terms.size() == 1 ? terms.getFirst() : test(OR, terms.toArray(Expr[]::new));
   }
 
+  /** Returns the value where the condition holds, and otherwise NULL. */
+  public static Expr when(Expr condition, Expr value) {
+    return condition.equals(TRUE) ? value : new Expr.Case(List.of(condition), List.of(value), nullOf(value.type()), value.type());
+  }
+
   public static Expr coalesce(Expr first, Expr second) {
     return new Expr.Call("coalesce", List.of(first, second), first.type());
   }

@@ -1,5 +1,6 @@
 package io.tidemark.sql.optimize;
 
+import io.tidemark.sql.logical.Failures;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel.JoinKind;
@@ -115,7 +116,8 @@ final class PredicatePushdown {
     List<Expr> forLeft = Exprs.take(above, c -> Exprs.readsOnly(c, left));
     List<Expr> known = Exprs.concat(Exprs.concat(on, forLeft), Implications.known(join.left()));
     List<Expr> implied = Implications.acrossEqualities(known);
-    List<Expr> forRight = Exprs.take(on, c -> Exprs.readsOnly(c, right));
+    // An error that a subquery has deferred is raised only by the pairs.
+List<Expr> forRight = Exprs.take(on, c -> Exprs.readsOnly(c, right) && !Failures.isRaise(c));
     forRight.addAll(Exprs.take(implied, c -> Exprs.readsOnly(c, right)));
     if (join.kind() == JoinKind.SEMI) {
       forLeft.addAll(Exprs.take(on, c -> Exprs.readsOnly(c, left)));

@@ -1,5 +1,6 @@
 package io.tidemark.sql.subquery;
 
+import io.tidemark.sql.logical.Failures;
 import com.google.common.collect.Sets;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
@@ -31,24 +32,23 @@ import java.util.stream.Stream;
 final class Decorrelator {
   private final Node outer;
   private final Node whole;
-  private final boolean divides;
+  private final boolean mayFail;
   private final List<ColumnRef> correlated;
   private final ColumnIds ids;
 
   Decorrelator(Correlation correlation, ColumnIds ids) {
     this.outer = correlation.outer();
     this.whole = correlation.subquery();
-    this.divides =
-        Nodes.allExpressions(whole).anyMatch(e -> Exprs.anyMatch(e, Decorrelator::mayDivideByZero));
+    this.mayFail = Nodes.allExpressions(whole).anyMatch(e -> Failures.arePossible(e) && !(e instanceof Expr.Call call && Exprs.isEquality(call)));
     this.correlated =
         List.copyOf(Sets.intersection(Nodes.correlations(whole), Nodes.columns(outer)));
     this.ids = ids;
   }
 
   /** Keeps the outer rows for which the subquery has a row (SEMI) or has none (ANTI). */
-  Node semiJoin(JoinKind kind) {
+  Node semiJoin(JoinKind kind, Expr check) {
     Node input = whole;
-    List<Expr> conditions = List.of();
+    List<Expr> conditions = Exprs.conjuncts(List.of(check));
     // Conditions at the top can be the join's own, whatever their form.
     while (isCorrelated(input)) {
       if (input instanceof Node.Filter filter) {
@@ -132,7 +132,7 @@ final class Decorrelator {
   /**
    * Where a filter equates every outer column with a value of its input, those values serve as the
    * keys, and the outer query is not computed a second time. That computes the subquery for keys
-   * that no outer row has too, so a division by a column rules it out.
+   * that no outer row has too, so an error that could not be deferred rules it out.
    */
   private Keyed flattenFilter(Node.Filter filter) {
     List<Expr> conditions = new ArrayList<>(Exprs.conjuncts(filter.conditions()));
@@ -152,18 +152,14 @@ final class Decorrelator {
         }
       }
     }
-    if (divides || keys.size() < correlated.size() || isCorrelated(filter.input())) {
+    if (mayFail || keys.size() < correlated.size() || isCorrelated(filter.input())) {
       return over(flatten(filter.input()), in -> new Node.Filter(in.node(), filter.conditions()));
     }
     Keyed input = new Keyed(Nodes.extend(filter.input(), keys), List.copyOf(keys.keySet()));
     return over(input, in -> new Node.Filter(in.node(), conditions));
   }
 
-  private static boolean mayDivideByZero(Expr expr) {
-    return expr instanceof Expr.Call call
-        && Set.of("/", "%", "mod", "div").contains(call.function())
-        && !Exprs.isConstant(call.arguments().getLast());
-  }
+  
 
   private static Optional<Expr> equatedValue(
       Expr condition, ColumnRef column, Set<ColumnRef> available) {

@@ -1,5 +1,8 @@
 package io.tidemark.sql.subquery;
 
+import io.tidemark.sql.optimize.ConstantFolding;
+import io.tidemark.sql.logical.Failures;
+import io.tidemark.expression.Functions;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
@@ -71,50 +74,53 @@ public final class SubqueryJoins {
     if (!Subqueries.isPlaceholder(test)) {
       return false;
     }
-    Node rows =
-        switch (subqueries.get(test)) {
+    Subqueries.Subquery subquery = subqueries.get(test);
+ Node rows = switch (subquery) {
           case Subqueries.Exists exists -> exists.rows();
           case Subqueries.Any any when !negated ->
               matches(any, resolve(Subqueries.operandOf(test)));
           case Subqueries.Any _, Subqueries.Scalar _ -> null;
         };
-    if (rows != null) {
-      JoinKind kind = negated ? JoinKind.ANTI : JoinKind.SEMI;
-      node = new Decorrelator(Correlation.of(node, rows, ids), ids).semiJoin(kind);
+    if (rows == null) {
+      return false;
     }
-    return rows != null;
+    Expr check = Exprs.TRUE;
+    // One that reads no outer column is computed whole for the first outer row anyway.
+    if (!Nodes.correlations(subquery.rows()).isEmpty()) {
+      Deferral deferral = new Deferral(rows, ids);
+      node = Nodes.filter(node, Exprs.conjuncts(List.of(Failures.raise(deferral.outerError()))));
+      rows = deferral.rows();
+      check = Failures.raise(deferral.rowError());
+    }
+    node = new Decorrelator(Correlation.of(node, rows, ids), ids).semiJoin(negated ? JoinKind.ANTI : JoinKind.SEMI, check);
+    return true;
   }
 
   private Expr scalar(Node rows, Expr value) {
     if (!Nodes.isOneRow(rows)) {
-      List<ColumnRef> found =
-          aggregate(rows, value.type(), Node.Aggregation.of(AggregateCall.Function.MIN, value));
-      Expr checked = Exprs.test("at most one row", found.getFirst());
-      return new Expr.Case(
-          List.of(checked), List.of(found.getLast()), Exprs.nullOf(value.type()), value.type());
+      List<Expr> found = aggregate(rows, value.type(), Node.Aggregation.of(AggregateCall.Function.MIN, value));
+      return Exprs.when(Exprs.test("at most one row", found.getFirst()), found.getLast());
     }
     // Computed where it is used, the select list does not fail in a CASE branch that is not taken.
     if (rows instanceof Node.Extend extend) {
-      attach(extend.input());
-      return Exprs.substitute(value, extend.definitions());
-    }
-    attach(rows);
-    return value;
+      return attach(extend.input()).raising(Exprs.substitute(value, extend.definitions())); } return attach(rows).raising(value);
   }
 
   private Expr exists(Node rows) {
     ColumnRef count = ids.next(SqlType.BIGINT);
-    attach(new Node.Aggregate(rows, List.of(), Map.of(count, Node.Aggregation.COUNT_ROWS)));
-    return Exprs.test(">", count, Exprs.bigint(0));
+    return attach(new Node.Aggregate(rows, List.of(), Map.of(count, Node.Aggregation.COUNT_ROWS))).raising(Exprs.test(">", count, Exprs.bigint(0)));
   }
 
   /** True for a match. Otherwise NULL if some comparison was, which takes a NULL on either side. */
   private Expr any(Subqueries.Any any, Expr operand) {
     Extension extension = new Extension(node, ids);
-    Expr probe = Exprs.isConstant(operand) ? operand : extension.columnFor(operand);
+    Expr caught = Failures.valueOrNull(ConstantFolding.fold(operand));
+    Expr probe = Exprs.isConstant(operand) ? caught : extension.columnFor(caught);
     node = extension.node();
-    Expr found = exists(matches(any, probe));
-    List<ColumnRef> counts =
+    // The counts raise the errors of the subquery's values, unless one of the others matches.
+    Expr value = new Expr.Call(Functions.VALUE_OR_NULL, List.of(any.value()), any.value().type());
+    Expr found = exists(matches(new Subqueries.Any(any.rows(), any.operator(), value), probe));
+    List<Expr> counts =
         aggregate(
             any.rows(),
             SqlType.BIGINT,
@@ -122,12 +128,9 @@ public final class SubqueryJoins {
     Expr empty = Exprs.test("=", counts.getFirst(), Exprs.bigint(0));
     Expr noNulls =
         Exprs.and(
-            List.of(Exprs.isNotNull(probe), Exprs.test("=", counts.getFirst(), counts.getLast())));
-    return new Expr.Case(
-        List.of(found, empty, noNulls),
-        List.of(Exprs.TRUE, Exprs.FALSE, Exprs.FALSE),
-        Exprs.nullOf(SqlType.BOOLEAN),
-        SqlType.BOOLEAN);
+            List.of(Exprs.test("=", counts.getFirst(), counts.getLast()), Exprs.isNotNull(probe)));
+    Expr truth = new Expr.Case(List.of(found, empty, noNulls), List.of(Exprs.TRUE, Exprs.FALSE, Exprs.FALSE), Exprs.nullOf(SqlType.BOOLEAN), SqlType.BOOLEAN);
+    return Failures.unless(Failures.errorOf(operand), truth);
   }
 
   private static Node matches(Subqueries.Any any, Expr operand) {
@@ -135,16 +138,18 @@ public final class SubqueryJoins {
   }
 
   /** Attaches the number of rows and one further aggregate of the given type. */
-  private List<ColumnRef> aggregate(Node rows, SqlType type, Node.Aggregation other) {
+  private List<Expr> aggregate(Node rows, SqlType type, Node.Aggregation other) {
     List<ColumnRef> columns = ids.next(List.of(SqlType.BIGINT, type));
-    attach(
+    Deferral deferral = attach(
         new Node.Aggregate(
             rows, List.of(), Exprs.zip(columns, List.of(Node.Aggregation.COUNT_ROWS, other))));
-    return columns;
+    return Expr.map(List.copyOf(columns), deferral::raising);
   }
 
-  private void attach(Node oneRow) {
-    node = new Decorrelator(Correlation.of(node, oneRow, ids), ids).attach();
+  private Deferral attach(Node oneRow) {
+    Deferral deferral = new Deferral(oneRow, ids);
+    node = new Decorrelator(Correlation.of(node, deferral.rows(), ids), ids).attach();
     Nodes.checkSize(node);
+    return deferral;
   }
 }
