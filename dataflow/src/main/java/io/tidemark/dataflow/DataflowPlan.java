@@ -2,6 +2,7 @@ package io.tidemark.dataflow;
 
 import io.tidemark.dataflow.graph.Schedule;
 import io.tidemark.dataflow.lane.Lane;
+import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.plan.Catalog;
@@ -52,7 +53,11 @@ public final class DataflowPlan {
    * @throws SqlException if one of them is not supported
    */
   public void check() {
-    new Lane(catalog, schedule, shardCount, new MemoryLimits(new ScratchBudget(0), 0))
+    new Lane(
+            catalog,
+            schedule,
+            shardCount,
+            new MemoryLimits(new ScratchBudget(0), new FanOutBudget(0), 0))
         .makeAllParts(view -> catalog.get(view) instanceof Relation.View own && own.building());
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.plan.Catalog;
@@ -65,6 +66,7 @@ final class Engine {
   private Catalog catalog = Catalog.EMPTY;
   private DataflowPlan plan;
   private List<Dataflow> lanes = List.of();
+  private long fanOutBytes = 1 << 30;
   private long epoch;
   private long nextOffset;
   private long timeMicros;
@@ -74,6 +76,12 @@ final class Engine {
     random = new Random(seed);
     shards = Stream.generate(HeapShard::new).limit(shardCount).toList();
     create("");
+  }
+
+  /** Bounds the bytes of pairs in one stage, from the next definition on. */
+  Engine limitFanOut(long bytes) {
+    fanOutBytes = bytes;
+    return this;
   }
 
   Catalog catalog() {
@@ -102,7 +110,9 @@ final class Engine {
             catalog,
             shards.size(),
             new MemoryLimits(
-                new ScratchBudget(1L << (10 + random.nextInt(20))), 1L << (5 + random.nextInt(8))));
+                new ScratchBudget(1L << (10 + random.nextInt(20))),
+                new FanOutBudget(fanOutBytes),
+                1L << (5 + random.nextInt(8))));
     lanes = Stream.generate(plan::newDataflow).limit(LANES).toList();
     for (Relation.View view : catalog.views().toList()) {
       replayed.putIfAbsent(view.id(), 0);

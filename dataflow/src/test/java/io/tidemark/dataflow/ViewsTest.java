@@ -9,6 +9,8 @@ import java.util.Collections;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ViewsTest {
   private final Engine engine =
@@ -266,5 +268,35 @@ class ViewsTest {
     String note = "x".repeat(100_000);
     engine.insert("sales", "1,1,1," + note, "2,1,1," + note).commit();
     assertThat(engine.read("v")).containsExactly(note + ",2," + note + "!");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"JOIN", "LEFT JOIN", "FULL JOIN"})
+  void aBurstOfPairsIsSpreadOverEpochsInWhichOnlyItsViewRefusesReads(String kind) {
+    engine.limitFanOut(20_000);
+    view("pairs", "SELECT day, n FROM sales %s t ON shop = k".formatted(kind));
+    view("total", "SELECT count(*), sum(day * n) FROM pairs");
+    view("other", "SELECT count(*) FROM t");
+    engine
+        .insert(
+            "sales",
+            IntStream.range(0, 2000).mapToObj(i -> "1," + i + ",0,").toArray(String[]::new))
+        .commit();
+    engine.insert("t", "1,1,0", "1,2,0", "1,3,0").step();
+    assertThatThrownBy(() -> engine.read("total")).hasMessageContaining("burst of pairs");
+    assertThat(engine.read("other")).containsExactly("3");
+    engine.delete("t", "1,2,0").insert("sales", "1,1000,0,");
+    assertThat(engine.commit().read("total")).containsExactly("4002,8000000");
+  }
+
+  @Test
+  void aJoinThatWouldNeverCatchUpStops() {
+    view("v", "SELECT count(*) FROM sales a, sales b WHERE a.day <> b.day");
+    engine
+        .commit()
+        .insert(
+            "sales",
+            IntStream.range(0, 17_000).mapToObj(i -> "1," + i + ",0,").toArray(String[]::new));
+    assertThatThrownBy(() -> engine.commit().read("v")).hasMessageContaining("250 million pairs");
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.plan;
 
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 
 /**
@@ -13,6 +14,8 @@ import io.tidemark.types.SqlState;
 public record ViewError(
     RelationId view, SqlState state, String message, String example, long rows) {
   private static final String UNFINISHED_LOAD = "a table is only partly loaded";
+  private static final String BACKLOG = "a join is still working through a burst of pairs";
+  private static final String TOO_LARGE = "a join has stopped because it would make more than ";
 
   /** Counts the shards' tables that a building view has begun to load and not finished. */
   public static ViewError unfinishedLoads(RelationId view, long tables) {
@@ -20,7 +23,41 @@ public record ViewError(
         view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, UNFINISHED_LOAD, "", tables);
   }
 
+  /**
+   * Counts the shards in which a join has put off changes, because they pair with too many rows.
+   */
+  public static ViewError joinBacklogs(RelationId view, long shards) {
+    return new ViewError(view, SqlState.CANNOT_CONNECT_NOW, BACKLOG, "", shards);
+  }
+
+  /** Says that a join has stopped for good. */
+  public static ViewError joinTooLarge(RelationId view, long maxPairs) {
+    return new ViewError(
+        view,
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        TOO_LARGE + maxPairs / 1_000_000 + " million pairs at once",
+        "",
+        1);
+  }
+
+  /** Returns whether the error ends by itself. */
+  public boolean passes() {
+    return message.equals(UNFINISHED_LOAD) || message.equals(BACKLOG);
+  }
+
+  /** Returns whether only a new definition ends the error. */
+  public boolean lastsForGood() {
+    return message.startsWith(TOO_LARGE);
+  }
+
   public boolean delays(RelationId build) {
-    return view.equals(build) && message.equals(UNFINISHED_LOAD);
+    return view.equals(build) && passes();
+  }
+
+  public SqlException in(String viewName) {
+    return new SqlException(
+        state,
+        "%s in materialized view \"%s\"%s"
+            .formatted(message, viewName, example.isEmpty() ? "" : ", for row " + example));
   }
 }

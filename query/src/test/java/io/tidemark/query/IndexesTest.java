@@ -85,14 +85,13 @@ class IndexesTest {
   }
 
   @Test
-  void aReadThroughAnIndexFailsWhileARowOfItsViewDoes() {
+  void aReadGoesAroundAnIndexThatLacksAFailedRow() {
     fill();
     Relation index = indexed.database.create("CREATE INDEX i ON v (a)").relation("i");
     indexed.errors =
         List.of(new ViewError(index.id(), SqlState.DIVISION_BY_ZERO, "division by zero", "(7)", 1));
 
-    assertThat(Client.failureOf(() -> indexed.query("SELECT id FROM v WHERE a = 1")))
-        .isEqualTo(SqlState.DIVISION_BY_ZERO);
+    assertThat(indexed.query("SELECT count(*) FROM v WHERE a = 1")).containsExactly("1500");
     assertThat(indexed.query("SELECT a FROM v WHERE id = 3")).containsExactly("1");
   }
 

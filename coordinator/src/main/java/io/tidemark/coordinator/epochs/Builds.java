@@ -9,6 +9,7 @@ import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
+import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewOptions;
 import io.tidemark.protocol.BuildProgress;
 import io.tidemark.protocol.CommittedEpoch;
@@ -127,6 +128,11 @@ final class Builds {
                         "source %s has stopped: %s".formatted(catalog.get(source).name(), stopped));
                   }
                 }));
+    for (ViewError error : epoch.errors()) {
+      if (error.lastsForGood() && catalog.buildOf(error.view()).isPresent()) {
+        fail(error.view(), error.state(), error.in(catalog.get(error.view()).name()).getMessage());
+      }
+    }
     for (Build build : catalog.builds()) {
       List<RelationId> views =
           build.adds().stream().filter(id -> catalog.get(id) instanceof Relation.View).toList();
@@ -152,10 +158,12 @@ final class Builds {
   }
 
   void fail(RelationId view, String reason) {
+    fail(view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, reason);
+  }
+
+  private void fail(RelationId view, SqlState code, String reason) {
     if (finished.add(view)) {
-      log.accept(
-          new LogRecord.FinishBuild(
-              view, new Outcome.Failed(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, reason)));
+      log.accept(new LogRecord.FinishBuild(view, new Outcome.Failed(code, reason)));
     }
   }
 

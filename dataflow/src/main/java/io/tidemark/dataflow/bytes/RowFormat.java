@@ -113,6 +113,11 @@ public final class RowFormat {
     return columns;
   }
 
+  /** Returns where the last {@link #decodeWhole} stopped reading one of its rows. */
+  public int endOf(int row) {
+    return cursors[row];
+  }
+
   private void clearColumns() {
     for (Vector column : keyColumns) {
       column.clear();

@@ -42,7 +42,8 @@ public sealed interface Node {
   }
 
   /** A join, with a table for each input, and after each a part for its overflow. */
-  record Joining(List<Input> inputs, Rel.Join join, List<TableId> tables) implements Node {
+  record Joining(List<Input> inputs, Rel.Join join, List<TableId> tables, TableId backlog)
+      implements Node {
     public boolean rightRetracts() {
       return inputs.getLast().traits().retractable();
     }

@@ -234,7 +234,10 @@ final class ViewCompiler {
                 || left.traits().retractable()
                 || right.traits().retractable());
     List<TableId> tables = List.of(newSideTable(), newSideTable());
-    return add(new Node.Joining(List.of(left, right), join, tables), join.types(), traits);
+    return add(
+        new Node.Joining(List.of(left, right), join, tables, newTable(false)),
+        join.types(),
+        traits);
   }
 
   private TableId newSideTable() {

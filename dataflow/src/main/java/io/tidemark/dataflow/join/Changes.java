@@ -19,6 +19,8 @@ final class Changes {
   private final KeyTable distinctKeys = new KeyTable();
   private int size;
   private int[] rowNumbers = {};
+  private int[] counts = {};
+  private long[] bytes = {};
 
   /** For each change, a row of the input that has its values. */
   int[] inputRows = {};
@@ -51,11 +53,12 @@ final class Changes {
   }
 
   int countOf(int key) {
-    int count = 0;
-    for (int change = first[key]; change != NONE; change = next[change]) {
-      count++;
-    }
-    return count;
+    return counts[key];
+  }
+
+  /** Returns the size of the rows of a key's changes. */
+  long bytesOf(int key) {
+    return bytes[key];
   }
 
   BytesVector keys() {
@@ -96,6 +99,10 @@ final class Changes {
     first = Scratch.atLeast(first, size);
     next = Scratch.atLeast(next, size);
     Arrays.fill(first, 0, size, NONE);
+    counts = Scratch.atLeast(counts, size);
+    bytes = Scratch.atLeast(bytes, size);
+    Arrays.fill(counts, 0, size, 0);
+    Arrays.fill(bytes, 0, size, 0);
     distinctKeys.clear();
     BytesVector keys = format.encodeKeys(columns, inputRows, size);
     for (int change = 0; change < size; change++) {
@@ -103,6 +110,8 @@ final class Changes {
         int key = distinctKeys.intern(keys.data, keys.starts[change], keys.lengths[change]);
         next[change] = first[key];
         first[key] = change;
+        counts[key]++;
+        bytes[key] += rows().lengths[rowNumbers[change]];
       }
     }
   }

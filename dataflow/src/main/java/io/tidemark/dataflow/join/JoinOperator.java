@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.join;
 
-import io.tidemark.dataflow.Operator;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
@@ -8,8 +7,11 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An equi-join of two changing inputs. The left's changes meet the right's old rows, and then the
@@ -19,7 +21,7 @@ import java.util.function.Consumer;
  * matches. A change therefore costs work in proportion to the rows that it pairs with, whatever the
  * condition and however many rows share its key on its own side.
  */
-public final class JoinOperator implements Operator {
+public final class JoinOperator {
   /** Hears of pairs for which the condition fails. They count as no match. */
   public interface FailedPairs {
     /** The row has the left's columns, then the right's. Its weight is negative when it goes. */
@@ -77,36 +79,52 @@ public final class JoinOperator implements Operator {
     pairing = new Pairing(join, output, failures);
   }
 
-  @Override
-  public void process(List<Batch> inputs, ShardWriter state, Consumer<Batch> consumer) {
-    output.sendTo(consumer);
-    apply(left, inputs.get(0), right, state);
-    apply(right, inputs.get(1), left, state);
+  List<Side> sides() {
+    return List.of(left, right);
   }
 
-  private void apply(Side side, Batch input, Side other, ShardWriter state) {
-    if (input.size() == 0) {
-      return;
-    }
-    Changes changes = side.changes;
+  void sendTo(Consumer<Batch> consumer) {
+    output.sendTo(consumer);
+  }
+
+  /** Starts on changes of side 0 or 1, and returns roughly how many bytes they take. */
+  long load(int number, Batch input, ShardWriter state) {
+    Changes changes = sides().get(number).changes;
     changes.load(input);
-    other.table.read(
-        changes.keys(),
-        state,
-        page -> {
-          Vector[] columns = other.format.decodeWhole(page.rows, null, page.size());
-          pairing.match(side, input, other, page, columns);
-          if (other.alone != Side.Alone.NEVER) {
-            for (int row = 0; row < page.size(); row++) {
-              int flip =
-                  other.alone.copies(page.matches[row])
-                      - other.alone.copies(page.storedMatches[row]);
-              output.addAlone(other, columns, row, flip * page.counts[row]);
-            }
-            output.flushAlone(other, columns);
-            other.table.writeMatches(page, state);
-          }
-        });
+    sides().get(1 - number).table.open(changes.keys(), state);
+    return changes.rows().used + (long) FanOut.ROW_OVERHEAD_BYTES * changes.size();
+  }
+
+  FanOut measure(int number, long maxBytes, ShardWriter state) {
+    return sides().get(1 - number).table.measure(sides().get(number).changes, maxBytes, state);
+  }
+
+  /**
+   * Pairs the loaded changes with the other side's rows, and then stores them.
+   *
+   * @param goesOn hears how many bytes of pairs each page made, and may ask for a pause
+   * @return where it has paused, or null if it has finished
+   */
+  Backlog.@Nullable Progress pair(
+      int number,
+      Batch input,
+      Backlog.@Nullable Progress from,
+      LongPredicate goesOn,
+      ShardWriter state) {
+    Side side = sides().get(number);
+    Side other = sides().get(1 - number);
+    Changes changes = side.changes;
+    if (from != null) {
+      System.arraycopy(from.matches(), 0, changes.matches, 0, changes.size());
+    }
+    SideTable.Position pause =
+        other.table.read(
+            from == null ? null : from.position(),
+            state,
+            page -> goesOn.test(meet(side, input, other, page, state)));
+    if (pause != null) {
+      return new Backlog.Progress(pause, Arrays.copyOf(changes.matches, changes.size()));
+    }
     if (side.alone != Side.Alone.NEVER) {
       for (int change = 0; change < changes.size(); change++) {
         long weight = side.alone.copies(changes.matches[change]) * changes.weights[change];
@@ -115,5 +133,26 @@ public final class JoinOperator implements Operator {
       output.flushAlone(side, input.columns());
     }
     side.table.write(changes, state);
+    return null;
+  }
+
+  /** Pairs the changes with one page, and returns roughly how many bytes that made. */
+  private long meet(Side side, Batch input, Side other, Page page, ShardWriter state) {
+    Vector[] columns = other.format.decodeWhole(page.rows, null, page.size());
+    pairing.match(side, input, other, page, columns);
+    FanOut made = new FanOut();
+    for (int row = 0; row < page.size(); row++) {
+      made.add(side.changes, page.keys[row], 1, page.rows.lengths[row]);
+    }
+    if (other.alone != Side.Alone.NEVER) {
+      for (int row = 0; row < page.size(); row++) {
+        int flip =
+            other.alone.copies(page.matches[row]) - other.alone.copies(page.storedMatches[row]);
+        output.addAlone(other, columns, row, flip * page.counts[row]);
+      }
+      output.flushAlone(other, columns);
+      other.table.writeMatches(page, state);
+    }
+    return made.bytes();
   }
 }

@@ -8,14 +8,21 @@ import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import java.util.BitSet;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of the keys that have too many for one value. An ordered table maps each whole row,
  * which starts with its join key, to its count and its matches.
  */
 final class Overflow {
+  /** Pairing can stop only between pages. */
+  private static final int PAGE_ROWS = 256;
+
+  /** Counting on costs little beside storing the changes, and shows a join that is hopeless. */
+  private static final int SURVEYED_ROWS_PER_CHANGE = 16;
+
   private final TableId buckets;
   private final TableId table;
   private final BytesVector keys = new BytesVector();
@@ -29,25 +36,52 @@ final class Overflow {
     table = new TableId(buckets.relation(), buckets.part() + 1, true);
   }
 
-  /** Adds all rows of one key to a page, which is handed over whenever it is full. */
-  void read(BytesVector joinKeys, int key, Page page, ShardWriter state, Consumer<Page> pages) {
-    KeyRange range = KeyRange.prefixed(joinKeys.bytes(key));
+  /** Adds one key's pairs. Once they take too many bytes, it reads only so far. */
+  void measure(Changes changes, int key, FanOut fanOut, long maxBytes, ShardWriter state) {
+    KeyRange range = KeyRange.prefixed(changes.keys().bytes(key));
     byte[] after = null;
-    while (true) {
+    long extraRows = (long) SURVEYED_ROWS_PER_CHANGE * changes.countOf(key);
+    while (fanOut.bytes() <= maxBytes || (extraRows -= PAGE_ROWS) >= 0) {
+      oldValues.clear();
+      int found = state.scan(table, range, after, PAGE_ROWS, keys, oldValues);
+      fanOut.add(changes, key, found, keys.used);
+      after = found < PAGE_ROWS ? null : keys.bytes(found - 1);
+      keys.clear();
+      if (after == null) {
+        return;
+      }
+    }
+  }
+
+  /**
+   * Adds the rows of one key after a given one to a page, which is handed over whenever it is full.
+   *
+   * @return the last row of the page after which no more were wanted, or null
+   */
+  byte @Nullable [] read(
+      BytesVector joinKeys,
+      int key,
+      byte @Nullable [] from,
+      Page page,
+      ShardWriter state,
+      Predicate<Page> pages) {
+    KeyRange range = KeyRange.prefixed(joinKeys.bytes(key));
+    byte[] after = from;
+    do {
       int first = page.size();
       oldValues.clear();
-      int found = state.scan(table, range, after, Page.CAPACITY - first, page.rows, oldValues);
+      int found = state.scan(table, range, after, PAGE_ROWS - first, page.rows, oldValues);
       for (int i = 0; i < found; i++) {
         long matches =
             Varints.read(oldValues.data, Varints.skip(oldValues.data, oldValues.starts[i]));
         page.describe(first + i, key, oldCount(i), matches);
       }
-      if (page.size() < Page.CAPACITY) {
-        return;
+      if (page.size() < PAGE_ROWS) {
+        return null;
       }
-      after = page.rows.bytes(Page.CAPACITY - 1);
-      page.handOver(pages);
-    }
+      after = page.rows.bytes(PAGE_ROWS - 1);
+    } while (page.handOver(pages));
+    return after;
   }
 
   /** Stores or deletes a page's row at the next {@link #flush}. */

@@ -2,7 +2,7 @@ package io.tidemark.dataflow.join;
 
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.types.BytesVector;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Some stored rows of one side. A page is bounded, so one key may have any number of rows. */
 final class Page {
@@ -36,10 +36,10 @@ final class Page {
     matches[row] = matchCount;
   }
 
-  void handOver(Consumer<Page> consumer) {
-    if (size() > 0) {
-      consumer.accept(this);
-      rows.clear();
-    }
+  /** Empties the page into a reader, and returns whether that wants more. */
+  boolean handOver(Predicate<Page> reader) {
+    boolean wantsMore = size() == 0 || reader.test(this);
+    rows.clear();
+    return wantsMore;
   }
 }

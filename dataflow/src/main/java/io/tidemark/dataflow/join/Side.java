@@ -17,6 +17,7 @@ final class Side {
     }
   }
 
+  final List<SqlType> types;
   final RowFormat format;
   final SideTable table;
   final Changes changes;
@@ -35,6 +36,7 @@ final class Side {
       int firstColumn,
       Alone alone) {
     this.format = new RowFormat(types, key);
+    this.types = types;
     this.table = table;
     this.changes = new Changes(format, nullsMatch ? List.of() : key);
     this.firstColumn = firstColumn;

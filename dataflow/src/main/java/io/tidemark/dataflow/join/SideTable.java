@@ -9,7 +9,8 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the rows of one side that can match, each with its count and its number of matches.
@@ -52,18 +53,42 @@ final class SideTable {
     overflow = new Overflow(table);
   }
 
-  /** Hands over all rows that have these keys. */
-  void read(BytesVector joinKeys, ShardWriter state, Consumer<Page> pages) {
+  /** The last row that was read of a key that has many. */
+  record Position(int key, byte[] row) {}
+
+  /** Fetches the values of some keys, for {@link #measure} and {@link #read}. */
+  void open(BytesVector joinKeys, ShardWriter state) {
     askedKeys = joinKeys;
-    readsOverflow = false;
-    overflowing.clear();
     found.clear();
     state.get(table, joinKeys, found);
-    for (int key = 0; key < joinKeys.size; key++) {
+  }
+
+  /** Counts the pairs that the changes would make. Beyond a limit it gives a lower bound. */
+  FanOut measure(Changes changes, long maxBytes, ShardWriter state) {
+    FanOut fanOut = new FanOut();
+    for (int key = 0; key < askedKeys.size; key++) {
+      if (hasOverflowed(key)) {
+        overflow.measure(changes, key, fanOut, maxBytes, state);
+      } else if (!found.isNull(key)) {
+        fanOut.add(changes, key, rowsInBucket(key), found.lengths[key]);
+      }
+    }
+    return fanOut;
+  }
+
+  /**
+   * Hands over the rows of the open keys, from a position on, until a page is answered with false.
+   *
+   * @return where to go on, or null at the end
+   */
+  @Nullable Position read(@Nullable Position from, ShardWriter state, Predicate<Page> pages) {
+    readsOverflow = false;
+    overflowing.clear();
+    for (int key = 0; key < askedKeys.size; key++) {
       if (hasOverflowed(key)) {
         overflowing.set(key);
-      } else if (!found.isNull(key)) {
-        addBucketToPage(joinKeys, key);
+      } else if (!found.isNull(key) && from == null) {
+        addBucketToPage(askedKeys, key);
         if (page.size() > Page.CAPACITY - MAX_BUCKET_ROWS) {
           page.handOver(pages);
         }
@@ -71,11 +96,35 @@ final class SideTable {
     }
     page.handOver(pages);
     readsOverflow = true;
-    overflowing.stream().forEach(key -> overflow.read(joinKeys, key, page, state, pages));
+    for (int key = overflowing.nextSetBit(from == null ? 0 : from.key);
+        key >= 0;
+        key = overflowing.nextSetBit(key + 1)) {
+      byte[] stop =
+          overflow.read(
+              askedKeys,
+              key,
+              from != null && from.key == key ? from.row : null,
+              page,
+              state,
+              pages);
+      if (stop != null) {
+        return new Position(key, stop);
+      }
+    }
     page.handOver(pages);
     if (forgetsMatched) {
-      overflow.releaseEmpty(joinKeys, overflowing, state);
+      overflow.releaseEmpty(askedKeys, overflowing, state);
     }
+    return null;
+  }
+
+  private int rowsInBucket(int key) {
+    int rows = 0;
+    for (int at = found.starts[key]; at < found.starts[key] + found.lengths[key]; rows++) {
+      int lengthAt = Varints.skip(found.data, Varints.skip(found.data, at));
+      at = Varints.skip(found.data, lengthAt) + (int) Varints.read(found.data, lengthAt);
+    }
+    return rows;
   }
 
   /** Stores the numbers of matches that changed in a page that is being handed over. */

@@ -88,7 +88,7 @@ final class Audience {
     Batch rows = reader.read(keys, values);
     publish(sign > 0 ? rows : retracted(rows));
     for (RowReader.FailedRow row : reader.failures()) {
-      listening.forEach(route -> wiring.sender(route, 1).acceptFailed(row, sign));
+      listening.forEach(route -> wiring.sender(route, 1).acceptFailed(row, sign * row.copies()));
     }
     for (Partial some : partial) {
       int[] chosen = some.rowsAmong(keys);

@@ -30,7 +30,7 @@ final class ErrorLog {
 
   private final Map<Cause, ViewError> errors = new LinkedHashMap<>();
 
-  private final List<ViewError> unfinishedLoads = new ArrayList<>();
+  private final List<ViewError> conditions = new ArrayList<>();
   private final Predicate<RelationId> skipping;
   private final BiConsumer<RelationId, Batch> skipped;
 
@@ -43,9 +43,10 @@ final class ErrorLog {
     return skipping.test(view);
   }
 
-  void countUnfinishedLoads(RelationId view, int change) {
-    if (change != 0) {
-      unfinishedLoads.add(ViewError.unfinishedLoads(view, change));
+  /** Counts a state of the view that no row causes, and that cannot be skipped. */
+  void addCondition(ViewError change) {
+    if (change.rows() != 0) {
+      conditions.add(change);
     }
   }
 
@@ -89,16 +90,15 @@ final class ErrorLog {
         row);
   }
 
-  private static String shortened(String row) {
+  static String shortened(String row) {
     return row.codePointCount(0, row.length()) <= MAX_EXAMPLE_CHARS
         ? row
         : row.substring(0, row.offsetByCodePoints(0, MAX_EXAMPLE_CHARS)) + "...";
   }
 
   List<ViewError> drain() {
-    List<ViewError> drained =
-        Stream.concat(errors.values().stream(), unfinishedLoads.stream()).toList();
-    unfinishedLoads.clear();
+    List<ViewError> drained = Stream.concat(errors.values().stream(), conditions.stream()).toList();
+    conditions.clear();
     errors.clear();
     return drained;
   }

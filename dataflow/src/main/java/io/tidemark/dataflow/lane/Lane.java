@@ -6,6 +6,7 @@ import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.graph.Schedule;
+import io.tidemark.dataflow.join.Backlog;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.plan.Catalog;
@@ -68,6 +69,7 @@ public final class Lane implements Dataflow {
   @Override
   public void runStage(
       int stage, int shard, List<byte[]> parcels, ShardWriter state, EpochContext epoch) {
+    wiring.enterStage();
     wiring.inbox.open(parcels);
     if (stage == Schedule.FIRST_SHARD_STAGE && shard == SINGLETON_SHARD) {
       loadTablesAndConstants(state, epoch);
@@ -75,7 +77,9 @@ public final class Lane implements Dataflow {
     for (Schedule.Task task : schedule.tasksIn(stage)) {
       running = task;
       wiring.drainDirectCombiner(task);
-      if (hasRecords(task) || task.node().runsWithoutInput(shard)) {
+      if (hasRecords(task)
+          || task.node().runsWithoutInput(shard)
+          || (task.node() instanceof Node.Joining join && Backlog.exists(join.backlog(), state))) {
         run(task, shard, state, epoch);
       }
       if (task.isStored() && !schedule.routesFrom(task).isEmpty()) {

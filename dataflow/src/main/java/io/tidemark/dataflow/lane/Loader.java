@@ -4,6 +4,7 @@ import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Dataflow.Phase;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.graph.ViewGraph;
+import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ScanOrder;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
@@ -72,7 +73,8 @@ record Loader(
       value.add(last);
     }
     state.put(progressOf(view), progressKey(), value);
-    wiring.errors.countUnfinishedLoads(view, (last == null ? 0 : 1) - (after == null ? 0 : 1));
+    wiring.errors.addCondition(
+        ViewError.unfinishedLoads(view, (last == null ? 0 : 1) - (after == null ? 0 : 1)));
   }
 
   private Optional<byte[]> lastLoaded(RelationId view) {

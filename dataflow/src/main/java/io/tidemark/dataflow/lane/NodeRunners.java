@@ -6,11 +6,13 @@ import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.graph.Placement;
 import io.tidemark.dataflow.graph.Schedule;
 import io.tidemark.dataflow.join.JoinOperator;
+import io.tidemark.dataflow.join.PacedJoin;
 import io.tidemark.dataflow.layout.GroupReader;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
+import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.dataflow.topn.AppendedTopN;
 import io.tidemark.dataflow.topn.CandidateFilter;
 import io.tidemark.dataflow.topn.CandidateMerge;
@@ -22,7 +24,7 @@ import io.tidemark.types.SqlType;
 import java.util.List;
 
 /** Makes the runner of each kind of node. */
-record NodeRunners(Schedule schedule, ErrorLog errors) {
+record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut) {
   NodeRunner of(Schedule.Task task) {
     return switch (task.node()) {
       case Node.Grouping node -> new GroupingRunner(node, rowsOf(task).reader());
@@ -70,14 +72,19 @@ record NodeRunners(Schedule schedule, ErrorLog errors) {
   private Operator join(RelationId view, Node.Joining node) {
     List<SqlType> pairTypes =
         node.inputs().stream().flatMap(side -> side.types().stream()).toList();
-    return new JoinOperator(
-        node.join(),
-        node.tables().getFirst(),
-        node.tables().getLast(),
-        node.rightRetracts(),
-        (pairs, row, error) ->
-            errors.add(
-                view, error, () -> ErrorLog.describe(pairTypes, pairs, row), pairs.weight(row)));
+    JoinOperator join =
+        new JoinOperator(
+            node.join(),
+            node.tables().getFirst(),
+            node.tables().getLast(),
+            node.rightRetracts(),
+            (pairs, row, error) ->
+                errors.add(
+                    view,
+                    error,
+                    () -> ErrorLog.describe(pairTypes, pairs, row),
+                    pairs.weight(row)));
+    return new PacedJoin(join, node.backlog(), fanOut, errors::addCondition);
   }
 
   private CandidateFilter.Rescan rescan(Schedule.Task task, Node.Sifting node) {

@@ -21,9 +21,7 @@ final class OperatorRunner implements NodeRunner {
 
   @Override
   public void run(Turn turn, List<Records> inputs, Audience audience) {
-    if (inputs.stream().allMatch(records -> records.size() == 0)) {
-      return;
-    }
+
     List<Batch> batches =
         IntStream.range(0, inputs.size())
             .mapToObj(i -> codecs.get(i).decode(inputs.get(i).keys, inputs.get(i).values))

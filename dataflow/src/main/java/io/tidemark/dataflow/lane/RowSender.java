@@ -1,25 +1,66 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Destination;
+import io.tidemark.dataflow.graph.Input;
+import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.graph.Route;
+import io.tidemark.dataflow.layout.CountedReader;
 import io.tidemark.dataflow.layout.CountedRows;
+import io.tidemark.dataflow.layout.RowReader;
+import io.tidemark.dataflow.pipeline.PartialPipeline;
+import io.tidemark.dataflow.pipeline.RowFailure;
 import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** Sends whole rows with their weights. */
 final class RowSender extends Sender {
   private final CountedRows codec;
   private final Destination destination;
 
+  /** The columns that place a failed row in the view's table, or null if it cannot be stored. */
+  private final @Nullable BitSet placing;
+
+  private final Input input;
+
   RowSender(Route route, Destination destination, ErrorLog errors) {
     super(route.view(), route.edge().pipeline(), errors);
     codec = new CountedRows(route.input().types(), route.input().key());
     this.destination = destination;
+    input = route.input();
+    placing =
+        route.task().node() instanceof Node.Storing && !errors.skips(route.view())
+            ? new BitSet()
+            : null;
+    if (placing != null) {
+      input.key().forEach(key -> placing.set(key.column()));
+    }
   }
 
   @Override
   void accept(Batch rows) {
     Batch output = runner.run(rows);
-    runner.failures().forEach(failure -> fail(rows, failure.row(), failure.error()));
+    for (RowFailure failure : runner.failures()) {
+      if (placing == null) {
+        fail(rows, failure.row(), failure.error());
+      } else {
+        acceptFailed(failed(rows, failure), rows.weight(failure.row()));
+      }
+    }
     destination.send(codec.encodeRows(output), codec.encodeWeights(output));
+  }
+
+  /** Stores the error under the row's key, so that only reads of that key fail. */
+  @Override
+  void sendFailed(RowReader.FailedRow row, long weight) {
+    if (placing == null || !PartialPipeline.areKnown(placing, row.known())) {
+      super.sendFailed(row, weight);
+      return;
+    }
+    BytesVector count = new BytesVector();
+    Counts.append(count, weight);
+    destination.send(new CountedReader(input.types(), input.key()).encode(row), count);
   }
 }

@@ -1,11 +1,16 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.layout.RowReader;
+import io.tidemark.dataflow.pipeline.PartialPipeline;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
+import io.tidemark.dataflow.pipeline.RowFailure;
+import io.tidemark.dataflow.pipeline.RowPicker;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.Vector;
+import org.jspecify.annotations.Nullable;
 
 /** Runs an edge: takes its origin's rows, and sends records to the node at its end. */
 abstract sealed class Sender permits RowSender, GroupSender {
@@ -14,6 +19,7 @@ abstract sealed class Sender permits RowSender, GroupSender {
   private final RelationId view;
   private final Pipeline pipeline;
   private final ErrorLog errors;
+  private @Nullable PartialPipeline partial;
 
   Sender(RelationId view, Pipeline pipeline, ErrorLog errors) {
     this.view = view;
@@ -24,13 +30,32 @@ abstract sealed class Sender permits RowSender, GroupSender {
 
   abstract void accept(Batch rows);
 
-  /** Takes a row that has an error in place of its values. The view cannot be right without it. */
+  /** Takes a row that has an error in place of some values, unless the edge would drop it. */
   void acceptFailed(RowReader.FailedRow row, long weight) {
+    PartialPipeline edge = partial == null ? new PartialPipeline(pipeline) : partial;
+    partial = edge;
+    Vector[] known = edge.run(row.known());
+    if (known != null) {
+      sendFailed(new RowReader.FailedRow(row.error(), row.key(), known, 1), weight);
+    }
+  }
+
+  /** Takes what is known of a failed row of the output. The view cannot be right without it. */
+  void sendFailed(RowReader.FailedRow row, long weight) {
     errors.add(view, row.error(), row::key, weight);
   }
 
   final void fail(Batch rows, int row, SqlException error) {
     errors.add(view, error, () -> describe(rows, row), rows.weight(row));
+  }
+
+  /** Returns a row of the input that fails on this edge. */
+  final RowReader.FailedRow failed(Batch rows, RowFailure failure) {
+    Batch one =
+        new RowPicker(pipeline.inputTypes(), pipeline.columnsRead())
+            .pick(rows, new int[] {failure.row()}, 1);
+    return new RowReader.FailedRow(
+        failure.error(), ErrorLog.shortened(describe(rows, failure.row())), one.columns(), 1);
   }
 
   private String describe(Batch rows, int row) {

@@ -2,7 +2,9 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.layout.CountedReader;
 import io.tidemark.dataflow.layout.CountedRows;
+import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.storage.TableId;
 import java.util.List;
 
@@ -10,9 +12,11 @@ import java.util.List;
 final class StoringRunner implements NodeRunner {
   private final TableId table;
   private final CountedRows rows;
+  private final RowReader reader;
 
   StoringRunner(Node.Storing node) {
     table = node.table();
+    reader = new CountedReader(node.input().types(), node.input().key());
     rows = new CountedRows(node.input().types(), node.input().key());
   }
 
@@ -23,7 +27,7 @@ final class StoringRunner implements NodeRunner {
       rows.sum(records.keys, records.values);
       rows.addSumsTo(turn.state(), table);
       if (audience.isListening()) {
-        audience.publish(rows::decode, rows.summedRows(), rows.summedCounts());
+        audience.publish(reader, rows.summedRows(), rows.summedCounts());
       }
     }
   }

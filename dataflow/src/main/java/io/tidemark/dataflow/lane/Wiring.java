@@ -41,6 +41,7 @@ final class Wiring {
   private final Rack<Combiner> directCombiners;
   private final List<Rack<?>> racks;
   private int flushes;
+  private boolean inStage;
 
   Wiring(Schedule schedule, int shardCount, MemoryLimits limits) {
     this.limits = limits;
@@ -50,7 +51,7 @@ final class Wiring {
     this.shardCount = shardCount;
     inbox = new Inbox(schedule.channelCount());
     List<Schedule.Task> tasks = schedule.tasks();
-    NodeRunners makers = new NodeRunners(schedule, errors);
+    NodeRunners makers = new NodeRunners(schedule, errors, limits.fanOut());
     runners = new Rack<>(budget, tasks.size(), task -> makers.of(tasks.get(task)), _ -> {});
     senders = new Rack<>(budget, schedule.routes().size(), this::newSender, _ -> {});
     sendingCombiners =
@@ -58,6 +59,14 @@ final class Wiring {
     directCombiners =
         new Rack<>(budget, tasks.size(), task -> newCombiner(task, true), Combiner::drain);
     racks = List.of(runners, senders, sendingCombiners, directCombiners);
+  }
+
+  /** Notes that the lane works on a stage until its next flush. */
+  void enterStage() {
+    if (!inStage) {
+      limits.fanOut().enter();
+      inStage = true;
+    }
   }
 
   NodeRunner runner(Schedule.Task task, int rows) {
@@ -87,6 +96,10 @@ final class Wiring {
   }
 
   Dataflow.Output flush() {
+    if (inStage) {
+      limits.fanOut().leave();
+      inStage = false;
+    }
     sendingCombiners.tools().forEach(Combiner::drain);
     List<Dataflow.Parcel> parcels = new ArrayList<>();
     outboxesByStage.values().forEach(outbox -> outbox.drainTo(parcels));

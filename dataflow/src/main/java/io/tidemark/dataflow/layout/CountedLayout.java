@@ -34,7 +34,7 @@ record CountedLayout(Relation relation, TableId table, Placement placement, List
 
   @Override
   public RowReader newReader(BitSet wanted) {
-    return new CountedRows(relation.types(), keyOrder)::decode;
+    return new CountedReader(relation.types(), keyOrder);
   }
 
   @Override

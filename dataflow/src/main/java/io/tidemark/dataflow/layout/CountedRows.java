@@ -60,6 +60,12 @@ public final class CountedRows {
     return new Batch(format.decodeWhole(keys, rows, count), count, allOnes ? null : weights);
   }
 
+  /** Returns where more follows a row of the last {@link #decode} in its key, or -1. */
+  int trailerAt(BytesVector keys, int row) {
+    int end = format.endOf(row);
+    return end < keys.starts[rows[row]] + keys.lengths[rows[row]] ? end : -1;
+  }
+
   /** Adds up the counts of equal rows, and keeps the rows whose sum is not zero. */
   public void sum(BytesVector keys, BytesVector values) {
     rows = Scratch.atLeast(rows, keys.size);

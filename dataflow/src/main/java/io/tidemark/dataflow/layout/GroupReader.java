@@ -57,7 +57,7 @@ public final class GroupReader implements RowReader {
         known[column] = key[origin];
       }
     }
-    return new FailedRow(error, TextFormat.formatRow(keyTypes, key, 0), known);
+    return new FailedRow(error, TextFormat.formatRow(keyTypes, key, 0), known, 1);
   }
 
   @Override

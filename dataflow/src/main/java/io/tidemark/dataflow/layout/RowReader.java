@@ -19,13 +19,17 @@ public interface RowReader {
   /**
    * A stored row that has an error in place of its values, with its key as text.
    *
-   * @param known the row's columns, of which only those that come from its key are not empty
+   * @param known the row's columns, of which those that depend on the error are empty
    */
-  record FailedRow(SqlException error, String key, Vector[] known) {
-    SqlException in(Relation view) {
+  record FailedRow(SqlException error, String key, Vector[] known, long copies) {
+    public SqlException in(Relation view) {
+      String name =
+          view instanceof Relation.View index && index.isIndex()
+              ? index.definition().inputs().getFirst().name()
+              : view.name();
       return new SqlException(
           error.state(),
-          "%s in materialized view \"%s\", row %s".formatted(error.getMessage(), view.name(), key));
+          "%s in materialized view \"%s\", row %s".formatted(error.getMessage(), name, key));
     }
   }
 }

@@ -5,8 +5,15 @@ package io.tidemark.dataflow.scratch;
  *
  * @param loadBytes about how much a building view loads from one table of one shard in an epoch
  */
-public record MemoryLimits(ScratchBudget scratch, long loadBytes) {
+public record MemoryLimits(ScratchBudget scratch, FanOutBudget fanOut, long loadBytes) {
+  /** More would make an epoch last for seconds. */
+  private static final long MAX_FAN_OUT_BYTES = 256 << 20;
+
   public static MemoryLimits ofThisProcess() {
-    return new MemoryLimits(new ScratchBudget(Runtime.getRuntime().maxMemory() / 6), 2 << 20);
+    long heap = Runtime.getRuntime().maxMemory();
+    return new MemoryLimits(
+        new ScratchBudget(heap / 6),
+        new FanOutBudget(Math.min(heap / 8, MAX_FAN_OUT_BYTES)),
+        2 << 20);
   }
 }

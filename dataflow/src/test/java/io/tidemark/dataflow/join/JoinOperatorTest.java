@@ -3,14 +3,17 @@ package io.tidemark.dataflow.join;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.heap.HeapShard;
+import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.expression.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -48,7 +51,12 @@ class JoinOperatorTest {
     final TextRows failed =
         new TextRows(List.of(SqlType.NUMERIC, SqlType.INTEGER, SqlType.NUMERIC, SqlType.INTEGER));
     final TextRows output;
-    final JoinOperator operator;
+    final PacedJoin operator;
+
+    /** So small that large keys take many epochs. */
+    final FanOutBudget budget = new FanOutBudget(20_000);
+
+    long backlogs;
 
     Run(JoinKind kind, boolean nullsMatch, boolean conditional) {
       Rel scan = new Rel.Scan(VIEW, TYPES);
@@ -62,28 +70,40 @@ class JoinOperatorTest {
               nullsMatch,
               conditional ? LEFT_OVER_RIGHT_IS_POSITIVE : null);
       output = new TextRows(join.types());
-      operator =
+      JoinOperator core =
           new JoinOperator(
               join,
               new TableId(VIEW, 0, false),
               new TableId(VIEW, 2, false),
               true,
               (pairs, row, _) -> failed.add(pairs, row));
+      operator =
+          new PacedJoin(
+              core, new TableId(VIEW, 4, false), budget, error -> backlogs += error.rows());
     }
 
     void changeTo(List<List<String>> newLeft, List<List<String>> newRight, Random random) {
-      operator.process(
-          List.of(left.changeTo(newLeft, random), right.changeTo(newRight, random)),
-          state,
-          batch -> {
-            assertThat(batch.size()).isBetween(1, JoinOutput.BATCH_ROWS);
-            output.add(batch);
-          });
+      runEpoch(List.of(left.changeTo(newLeft, random), right.changeTo(newRight, random)));
+      while (backlogs > 0) {
+        runEpoch(Collections.nCopies(2, new Batch(Batch.vectorsOf(TYPES), 0)));
+      }
       TextRows expected = new TextRows(join.types());
       TextRows expectedFailures = new TextRows(List.of());
       nestedLoops(expected, expectedFailures);
       assertThat(output.counts()).as("%s", join).isEqualTo(expected.counts());
       assertThat(failed.counts()).isEqualTo(expectedFailures.counts());
+    }
+
+    private void runEpoch(List<Batch> inputs) {
+      budget.enter();
+      operator.process(
+          inputs,
+          state,
+          batch -> {
+            assertThat(batch.size()).isBetween(1, JoinOutput.BATCH_ROWS);
+            output.add(batch);
+          });
+      budget.leave();
     }
 
     private void nestedLoops(TextRows rows, TextRows failures) {

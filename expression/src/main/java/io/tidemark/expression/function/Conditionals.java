@@ -1,9 +1,9 @@
 package io.tidemark.expression.function;
 
-import io.tidemark.expression.Functions;
 import static io.tidemark.types.SqlType.BOOLEAN;
 
 import io.tidemark.expression.CastContext;
+import io.tidemark.expression.Functions;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -44,9 +44,15 @@ final class Conditionals {
     registry.add(
         "at most one row",
         Overload.byRow(List.of(SqlType.BIGINT), BOOLEAN, a -> atMostOneRow(a.integer(0))));
-    registry.addGeneric(Functions.VALUE_OR_NULL, arguments -> Overload.of(arguments, arguments.getFirst(), COMPILED_ELSEWHERE));
-    registry.addGeneric(Functions.ERROR_OF, arguments -> Overload.of(arguments, SqlType.TEXT, COMPILED_ELSEWHERE));
-    registry.add(Functions.RAISE, Overload.of(List.of(SqlType.TEXT), BOOLEAN, Arguments.longKernel(Conditionals::raise)).seeingNulls());
+    registry.addGeneric(
+        Functions.VALUE_OR_NULL,
+        arguments -> Overload.of(arguments, arguments.getFirst(), COMPILED_ELSEWHERE));
+    registry.addGeneric(
+        Functions.ERROR_OF, arguments -> Overload.of(arguments, SqlType.TEXT, COMPILED_ELSEWHERE));
+    registry.add(
+        Functions.RAISE,
+        Overload.of(List.of(SqlType.TEXT), BOOLEAN, Arguments.longKernel(Conditionals::raise))
+            .seeingNulls());
     addChoice(registry, "coalesce", COMPILED_ELSEWHERE);
     addChoice(registry, "least", extreme(-1));
     addChoice(registry, "greatest", extreme(1));

@@ -1,13 +1,14 @@
 package io.tidemark.expression.program;
 
-import io.tidemark.types.BytesVector;
-import io.tidemark.plan.Expr;
-import java.util.List;
 import io.tidemark.expression.RowFailures;
+import io.tidemark.plan.Expr;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
-import java.nio.charset.StandardCharsets;
 import io.tidemark.types.Vector;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
 /** Computes an expression that may fail, and yields either its value or its error. */
 final class CatchStep extends Step {
   private final Program attempt;

@@ -84,8 +84,13 @@ final class Compiler {
       case "coalesce" ->
           choice(
               arguments.subList(0, arguments.size() - 1), null, arguments.getLast(), call.type());
-      case Functions.VALUE_OR_NULL, Functions.ERROR_OF -> block.add(new CatchStep(arguments.getFirst(), call.function().equals(Functions.ERROR_OF), hoistsConstants));
-case "in" ->
+      case Functions.VALUE_OR_NULL, Functions.ERROR_OF ->
+          block.add(
+              new CatchStep(
+                  arguments.getFirst(),
+                  call.function().equals(Functions.ERROR_OF),
+                  hoistsConstants));
+      case "in" ->
           compile(membership(arguments.getFirst(), arguments.subList(1, arguments.size())));
       default -> apply(overload, arguments);
     };

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Applies a function to its arguments. */
 final class KernelStep extends Step {
-  
+
   private static final int MAX_STRICT_BYTES = 64 << 20;
 
   private final Kernel kernel;

@@ -33,7 +33,7 @@ public final class Program {
   /** Without {@code hoistsConstants}, the program runs on one row only and is itself a constant. */
   Program(List<Expr> expressions, boolean tolerant, boolean hoistsConstants) {
     this.tolerant = tolerant;
-boundsStrings = !tolerant;
+    boundsStrings = !tolerant;
     Compiler compiler = new Compiler(block, hoistsConstants);
     outputs = expressions.stream().map(compiler::compile).toArray(Step[]::new);
     results = new Vector[outputs.length];

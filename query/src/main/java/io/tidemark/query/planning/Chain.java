@@ -52,6 +52,10 @@ record Chain(Rel top, Rel.Scan scan, StoredLayout layout, List<StoredLayout> ind
 
   /** Returns the terms of the conjunction that filters the stored rows directly. */
   List<Expr> storedConditions() {
+    return storedConditions(top);
+  }
+
+  static List<Expr> storedConditions(Rel top) {
     for (Rel rel = top; rel instanceof Rel.Unary unary; rel = unary.input()) {
       if (unary instanceof Rel.Filter(Rel.Scan _, Expr condition)) {
         return condition.operands("and").toList();

@@ -1,12 +1,14 @@
 package io.tidemark.query.planning;
 
 import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.query.operator.Grouper;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.query.read.Fragment;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Function;
 
 /** The operators with which a worker runs a {@link Fragment}. It makes no choices. */
@@ -36,6 +38,11 @@ public final class FragmentPlan {
   /** Returns the stored columns that must be decoded. */
   public BitSet storedColumns() {
     return storedColumns;
+  }
+
+  /** Returns the conditions that filter the stored rows directly. */
+  public List<Expr> storedConditions() {
+    return Chain.storedConditions(plan);
   }
 
   /** Plans the operators above the one that reads a page's stored rows. */

@@ -99,7 +99,7 @@ record KeyAccess(
     return Steps.chain(
         chain.withStoredConditions(remaining),
         needed,
-        shape -> execution -> new Lookup(execution, chain.layout(), parts, span, shape));
+        shape -> execution -> new Lookup(execution, chain.layout(), parts, span, remaining, shape));
   }
 
   /** A whole key beats any prefix, a longer prefix a shorter, and then the span decides. */

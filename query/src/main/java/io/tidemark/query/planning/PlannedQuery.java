@@ -16,15 +16,21 @@ import io.tidemark.query.operator.Spares;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A query's operators, and the trees of them that wait to be used again. */
 public final class PlannedQuery implements PreparedQuery {
   private final List<RelationId> reads;
   private final Map<RelationId, String> lineage = new HashMap<>();
+  private final Set<RelationId> indexes;
+  private final Supplier<PlannedQuery> replanner;
+  private @Nullable PlannedQuery withoutIndexes;
   private final boolean scans;
   private final Spares<Tree> trees;
 
@@ -38,10 +44,8 @@ public final class PlannedQuery implements PreparedQuery {
     scans = trace.scans();
     reads = List.copyOf(Rels.scanned(plan));
     Lineage.all(plan, catalog).forEach(id -> lineage.put(id, catalog.get(id).name()));
-    // An index lacks the rows that fail in its view, and has their errors instead.
-    trace
-        .indexes()
-        .forEach(id -> lineage.put(id, catalog.get(catalog.get(id).dependencies().first()).name()));
+    indexes = trace.indexes();
+    replanner = () -> new PlannedQuery(plan, Lineage.catalogFor(plan, catalog), memory);
     trees =
         new Spares<>(() -> {
           Execution execution = new Execution(memory);
@@ -71,7 +75,13 @@ public final class PlannedQuery implements PreparedQuery {
   @Override
   public Cursor open(QueryContext context) {
     if (!context.errors().isEmpty()) {
-      context.errors().forEach(this::failIfRead);
+      context.errors().stream()
+          .sorted(Comparator.comparing(ViewError::passes))
+          .forEach(this::failIfRead);
+      // An index has no place for a row whose indexed columns fail, but its view does.
+      if (context.errors().stream().anyMatch(error -> indexes.contains(error.view()))) {
+        return withoutIndexes().open(context);
+      }
     }
     Tree tree = trees.take();
     tree.execution().begin(context);
@@ -79,13 +89,17 @@ public final class PlannedQuery implements PreparedQuery {
     return new TreeCursor(tree);
   }
 
+  private synchronized PlannedQuery withoutIndexes() {
+    if (withoutIndexes == null) {
+      withoutIndexes = replanner.get();
+    }
+    return withoutIndexes;
+  }
+
   private void failIfRead(ViewError error) {
     String view = lineage.get(error.view());
     if (view != null) {
-      throw new SqlException(
-          error.state(),
-          "%s in materialized view \"%s\", for row %s"
-              .formatted(error.message(), view, error.example()));
+      throw error.in(view);
     }
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.query.read;
 
 import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.plan.Expr;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Execution;
@@ -53,7 +54,12 @@ public final class Lookup implements RowSource {
    * prefix come in the order of their keys.
    */
   public Lookup(
-      Execution execution, StoredLayout layout, List<KeyPart> parts, KeySpan span, Shape shape) {
+      Execution execution,
+      StoredLayout layout,
+      List<KeyPart> parts,
+      KeySpan span,
+      List<Expr> conditions,
+      Shape shape) {
     this.execution = execution;
     this.table = layout.table();
     this.whole = layout.hasWholeKey() && parts.size() == layout.keyColumns().size();
@@ -61,7 +67,7 @@ public final class Lookup implements RowSource {
         layout.keyColumns().stream().limit(parts.size()).map(shape.types()::get).toList();
     this.wanted = new KeyList(execution, layout, parts, keyTypes);
     this.span = new SpanValues(execution, span);
-    this.decoder = layout.newDecoder(shape.needed());
+    this.decoder = new FilteredDecoder(execution, layout, shape.needed(), conditions);
   }
 
   @Override

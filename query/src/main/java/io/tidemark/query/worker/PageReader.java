@@ -1,17 +1,17 @@
 package io.tidemark.query.worker;
 
 import io.tidemark.dataflow.layout.RowDecoder;
-import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Execution;
 import io.tidemark.query.operator.RowSource;
+import io.tidemark.query.planning.FragmentPlan;
+import io.tidemark.query.read.FilteredDecoder;
 import io.tidemark.query.read.PageRequest;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one page of a shard's stored rows: few enough for a few milliseconds of work. */
@@ -35,10 +35,12 @@ final class PageReader implements RowSource {
   private int rowsLeft;
   private int bytesLeft;
 
-  PageReader(Execution execution, StoredLayout layout, BitSet columns) {
+  PageReader(Execution execution, FragmentPlan plan) {
     this.execution = execution;
-    this.table = layout.table();
-    this.decoder = layout.newDecoder(columns);
+    this.table = plan.layout().table();
+    this.decoder =
+        new FilteredDecoder(
+            execution, plan.layout(), plan.storedColumns(), plan.storedConditions());
   }
 
   /** Says where the next run reads. */

@@ -34,7 +34,7 @@ final class PageRunner {
     this.fragment = fragment;
     this.codec = RowCodec.of(shape.types(), shape.neededColumns());
     this.output = new RowBuffer(shape);
-    this.reader = new PageReader(execution, plan.layout(), plan.storedColumns());
+    this.reader = new PageReader(execution, plan);
     this.root = plan.over(reader).create(execution);
   }
 

@@ -75,7 +75,9 @@ public final class Exprs {
 
   /** Returns the value where the condition holds, and otherwise NULL. */
   public static Expr when(Expr condition, Expr value) {
-    return condition.equals(TRUE) ? value : new Expr.Case(List.of(condition), List.of(value), nullOf(value.type()), value.type());
+    return condition.equals(TRUE)
+        ? value
+        : new Expr.Case(List.of(condition), List.of(value), nullOf(value.type()), value.type());
   }
 
   public static Expr coalesce(Expr first, Expr second) {

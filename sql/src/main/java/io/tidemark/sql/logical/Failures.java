@@ -1,11 +1,12 @@
 package io.tidemark.sql.logical;
 
 import io.tidemark.expression.CastContext;
-import io.tidemark.plan.Expr;
 import io.tidemark.expression.Functions;
+import io.tidemark.plan.Expr;
+import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Set;
-import io.tidemark.types.SqlType;
+
 /** Tells which expressions can fail, and builds those that hold their errors as values. */
 public final class Failures {
   public static final Expr NONE = Exprs.nullOf(SqlType.TEXT);
@@ -20,7 +21,12 @@ public final class Failures {
 
   /** Their sums and products overflow only far beyond any real value. */
   private static final Set<SqlType.Kind> ROOMY =
-      Set.of(SqlType.Kind.NUMERIC, SqlType.Kind.TIMESTAMP, SqlType.Kind.TIMESTAMPTZ, SqlType.Kind.DATE, SqlType.Kind.INTERVAL);
+      Set.of(
+          SqlType.Kind.NUMERIC,
+          SqlType.Kind.TIMESTAMP,
+          SqlType.Kind.TIMESTAMPTZ,
+          SqlType.Kind.DATE,
+          SqlType.Kind.INTERVAL);
 
   private Failures() {}
 
@@ -35,7 +41,8 @@ public final class Failures {
   }
 
   private static boolean isCaught(Expr.Call call) {
-    return call.function().equals(Functions.VALUE_OR_NULL) || call.function().equals(Functions.ERROR_OF);
+    return call.function().equals(Functions.VALUE_OR_NULL)
+        || call.function().equals(Functions.ERROR_OF);
   }
 
   private static boolean isSafe(Expr.Call call) {
@@ -46,7 +53,9 @@ public final class Failures {
               && text != null
               && !text.matches("-?[0.]*|-1|.*\\\\");
       default ->
-          SAFE.contains(call.function()) || call.function().startsWith("is ") || Exprs.isComparison(call);
+          SAFE.contains(call.function())
+              || call.function().startsWith("is ")
+              || Exprs.isComparison(call);
     };
   }
 
@@ -58,11 +67,15 @@ public final class Failures {
   }
 
   public static Expr valueOrNull(Expr expr) {
-    return arePossible(expr) ? new Expr.Call(Functions.VALUE_OR_NULL, List.of(expr), expr.type()) : expr;
+    return arePossible(expr)
+        ? new Expr.Call(Functions.VALUE_OR_NULL, List.of(expr), expr.type())
+        : expr;
   }
 
   public static Expr errorOf(Expr expr) {
-    return arePossible(expr) ? new Expr.Call(Functions.ERROR_OF, List.of(expr), SqlType.TEXT) : NONE;
+    return arePossible(expr)
+        ? new Expr.Call(Functions.ERROR_OF, List.of(expr), SqlType.TEXT)
+        : NONE;
   }
 
   /** Returns the first of two errors that is there. */

@@ -1,10 +1,10 @@
 package io.tidemark.sql.optimize;
 
-import io.tidemark.sql.logical.Failures;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.Failures;
 import io.tidemark.sql.logical.Node;
 import io.tidemark.sql.logical.Nodes;
 import java.util.ArrayList;
@@ -117,7 +117,7 @@ final class PredicatePushdown {
     List<Expr> known = Exprs.concat(Exprs.concat(on, forLeft), Implications.known(join.left()));
     List<Expr> implied = Implications.acrossEqualities(known);
     // An error that a subquery has deferred is raised only by the pairs.
-List<Expr> forRight = Exprs.take(on, c -> Exprs.readsOnly(c, right) && !Failures.isRaise(c));
+    List<Expr> forRight = Exprs.take(on, c -> Exprs.readsOnly(c, right) && !Failures.isRaise(c));
     forRight.addAll(Exprs.take(implied, c -> Exprs.readsOnly(c, right)));
     if (join.kind() == JoinKind.SEMI) {
       forLeft.addAll(Exprs.take(on, c -> Exprs.readsOnly(c, left)));

@@ -1,6 +1,5 @@
 package io.tidemark.sql.subquery;
 
-import io.tidemark.sql.logical.Failures;
 import com.google.common.collect.Sets;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
@@ -8,6 +7,7 @@ import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.Failures;
 import io.tidemark.sql.logical.Node;
 import io.tidemark.sql.logical.Nodes;
 import io.tidemark.sql.logical.Sorts;
@@ -39,7 +39,11 @@ final class Decorrelator {
   Decorrelator(Correlation correlation, ColumnIds ids) {
     this.outer = correlation.outer();
     this.whole = correlation.subquery();
-    this.mayFail = Nodes.allExpressions(whole).anyMatch(e -> Failures.arePossible(e) && !(e instanceof Expr.Call call && Exprs.isEquality(call)));
+    this.mayFail =
+        Nodes.allExpressions(whole)
+            .anyMatch(e ->
+                Failures.arePossible(e)
+                    && !(e instanceof Expr.Call call && Exprs.isEquality(call)));
     this.correlated =
         List.copyOf(Sets.intersection(Nodes.correlations(whole), Nodes.columns(outer)));
     this.ids = ids;
@@ -158,8 +162,6 @@ final class Decorrelator {
     Keyed input = new Keyed(Nodes.extend(filter.input(), keys), List.copyOf(keys.keySet()));
     return over(input, in -> new Node.Filter(in.node(), conditions));
   }
-
-  
 
   private static Optional<Expr> equatedValue(
       Expr condition, ColumnRef column, Set<ColumnRef> available) {

@@ -1,27 +1,29 @@
 package io.tidemark.sql.subquery;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Sets;
+import io.tidemark.expression.Functions;
 import io.tidemark.plan.AggregateCall;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.plan.Rel.JoinKind;
+import io.tidemark.sql.logical.ColumnIds;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.Failures;
+import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.optimize.ConstantFolding;
+import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
-import io.tidemark.sql.logical.ColumnIds;
-import io.tidemark.plan.Expr.ColumnRef;
-import io.tidemark.sql.optimize.ConstantFolding;
-import io.tidemark.plan.Expr;
-import io.tidemark.sql.logical.Failures;
-import io.tidemark.expression.Functions;
 import java.util.HashMap;
-import io.tidemark.plan.Rel.JoinKind;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
-import java.util.function.Predicate;
 import java.util.Set;
-import io.tidemark.types.SqlType;
-import static java.util.Objects.requireNonNullElse;
-import io.tidemark.sql.logical.Exprs;
+import java.util.function.Predicate;
+
 /**
  * Rewrites a subquery so that its rows carry their errors as values. A join computes a subquery for
  * all outer rows at once, and for keys that none has, but only an outer row that asks may fail.
@@ -69,7 +71,9 @@ final class Deferral {
     if (expr instanceof Expr.Call call && call.function().equals(Functions.VALUE_OR_NULL)) {
       return Failures.valueOrNull(read(call.arguments().getFirst()));
     }
-    return expr instanceof ColumnRef column ? pending.getOrDefault(column, column) : expr.mapChildren(this::read);
+    return expr instanceof ColumnRef column
+        ? pending.getOrDefault(column, column)
+        : expr.mapChildren(this::read);
   }
 
   private void visit(Node node) {
@@ -82,12 +86,14 @@ final class Deferral {
         List<Node.Order> order = errorsFirst(sort.order(), Nodes.columns(sort));
         rows = new Node.Sort(rows, order, null, sort.limit());
       }
-      case Node.Rank rank when rank.offset() == 0 && rank.last() != Node.Rank.UNBOUNDED -> rank(rank);
+      case Node.Rank rank when rank.offset() == 0 && rank.last() != Node.Rank.UNBOUNDED ->
+          rank(rank);
       case Node.Join join when join.kind() == JoinKind.INNER && !join.conditions().isEmpty() ->
           filter(join, List.of());
       case Node.Join join when join.kind() != JoinKind.FULL -> {
         visit(join.left());
-        rows = new Node.Join(join.kind(), rows, join.right(), Expr.map(join.conditions(), this::read));
+        rows =
+            new Node.Join(join.kind(), rows, join.right(), Expr.map(join.conditions(), this::read));
       }
       default -> rows = node;
     }
@@ -97,7 +103,8 @@ final class Deferral {
     switch (input) {
       case Node.Filter below -> filter(below.input(), Exprs.concat(below.conditions(), conditions));
       case Node.Join join when join.kind() == JoinKind.INNER && !join.conditions().isEmpty() ->
-          filter(Nodes.cross(join.left(), join.right()), Exprs.concat(join.conditions(), conditions));
+          filter(
+              Nodes.cross(join.left(), join.right()), Exprs.concat(join.conditions(), conditions));
       default -> {
         visit(input);
         filter(new ArrayList<>(Exprs.conjuncts(Expr.map(conditions, this::read))));
@@ -114,7 +121,8 @@ final class Deferral {
     keyed |= conditions.stream().anyMatch(c -> isKey(c) && !Exprs.readsOnly(c, inner));
     // A join needs its key for all rows, and without one it would pair them all.
     boolean joins = rows instanceof Node.Join;
-    conditions.addAll(Exprs.take(risky, c -> isKey(c) && (Exprs.readsOnly(c, inner) ? joins : !keyed)));
+    conditions.addAll(
+        Exprs.take(risky, c -> isKey(c) && (Exprs.readsOnly(c, inner) ? joins : !keyed)));
     // A view keeps its conditions on the time only in their own form.
     conditions.addAll(Exprs.take(risky, Deferral::readsTime));
     rows = Nodes.filter(rows, conditions);
@@ -126,7 +134,8 @@ final class Deferral {
   }
 
   private static boolean readsTime(Expr condition) {
-    return Exprs.anyMatch(condition, e -> e instanceof Expr.Call call && call.function().equals("now"));
+    return Exprs.anyMatch(
+        condition, e -> e instanceof Expr.Call call && call.function().equals("now"));
   }
 
   private static Expr isTrue(Expr condition) {
@@ -134,12 +143,17 @@ final class Deferral {
   }
 
   private static boolean isKey(Expr condition) {
-    return condition instanceof Expr.Call call && Exprs.isEquality(call) && call.arguments().stream().noneMatch(Exprs::isConstant);
+    return condition instanceof Expr.Call call
+        && Exprs.isEquality(call)
+        && call.arguments().stream().noneMatch(Exprs::isConstant);
   }
 
   /** Keeps {@code key = outer value} an equality, which joins and look-ups need. */
   private Expr catchOuterSide(Expr condition, Predicate<Expr> isOuter, List<Expr> guards) {
-    if (!(condition instanceof Expr.Call call) || !Exprs.isEquality(call) || isOuter.test(call) || readsTime(call)) {
+    if (!(condition instanceof Expr.Call call)
+        || !Exprs.isEquality(call)
+        || isOuter.test(call)
+        || readsTime(call)) {
       return condition;
     }
     return call.mapChildren(side -> {
@@ -155,11 +169,13 @@ final class Deferral {
   private void extend(Node.Extend extend) {
     visit(extend.input());
     Map<ColumnRef, Expr> computed = new LinkedHashMap<>();
-    extend.definitions().forEach((column, written) -> {
-      Expr value = read(written);
-      boolean waits = Failures.arePossible(value) && Exprs.canInline(written, pending);
-      (waits ? pending : computed).put(column, value);
-    });
+    extend
+        .definitions()
+        .forEach((column, written) -> {
+          Expr value = read(written);
+          boolean waits = Failures.arePossible(value) && Exprs.canInline(written, pending);
+          (waits ? pending : computed).put(column, value);
+        });
     rows = Nodes.extend(rows, computed);
   }
 
@@ -169,13 +185,23 @@ final class Deferral {
     Map<ColumnRef, Node.Aggregation> calls = new LinkedHashMap<>();
     Expr groupError = firstOf(rowError, calls);
     Map<ColumnRef, Expr> results = new HashMap<>();
-    aggregate.calls().forEach((column, written) -> {
-      Node.Aggregation call = written.map(this::read);
-      calls.put(column, call.map(Failures::valueOrNull));
-      Expr reached = Exprs.when(requireNonNullElse(call.filter(), Exprs.TRUE), requireNonNullElse(call.argument(), Exprs.TRUE));
-      results.put(column, Failures.unless(Failures.either(groupError, firstOf(Failures.errorOf(reached), calls)), column));
-    });
-    Exprs.zip(aggregate.keys(), keys).forEach((written, key) -> results.put(written, key.equals(written) ? key : Failures.unless(groupError, key)));
+    aggregate
+        .calls()
+        .forEach((column, written) -> {
+          Node.Aggregation call = written.map(this::read);
+          calls.put(column, call.map(Failures::valueOrNull));
+          Expr reached =
+              Exprs.when(
+                  requireNonNullElse(call.filter(), Exprs.TRUE),
+                  requireNonNullElse(call.argument(), Exprs.TRUE));
+          results.put(
+              column,
+              Failures.unless(
+                  Failures.either(groupError, firstOf(Failures.errorOf(reached), calls)), column));
+        });
+    Exprs.zip(aggregate.keys(), keys)
+        .forEach((written, key) ->
+            results.put(written, key.equals(written) ? key : Failures.unless(groupError, key)));
     rows = new Node.Aggregate(rows, keys, calls);
     rowError = groupError;
     pending.clear();
@@ -196,7 +222,8 @@ final class Deferral {
   private void rank(Node.Rank rank) {
     visit(rank.input());
     List<ColumnRef> partition = rank.partition().stream().map(this::compute).toList();
-    List<Node.Order> order = errorsFirst(rank.order(), Sets.difference(Nodes.columns(rank), Set.copyOf(partition)));
+    List<Node.Order> order =
+        errorsFirst(rank.order(), Sets.difference(Nodes.columns(rank), Set.copyOf(partition)));
     rows = new Node.Rank(rows, partition, order, rank.ranking(), 0, rank.last(), rank.place());
   }
 

@@ -1,7 +1,5 @@
 package io.tidemark.sql.subquery;
 
-import io.tidemark.sql.optimize.ConstantFolding;
-import io.tidemark.sql.logical.Failures;
 import io.tidemark.expression.Functions;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
@@ -10,8 +8,10 @@ import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Extension;
+import io.tidemark.sql.logical.Failures;
 import io.tidemark.sql.logical.Node;
 import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.optimize.ConstantFolding;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -75,7 +75,8 @@ public final class SubqueryJoins {
       return false;
     }
     Subqueries.Subquery subquery = subqueries.get(test);
- Node rows = switch (subquery) {
+    Node rows =
+        switch (subquery) {
           case Subqueries.Exists exists -> exists.rows();
           case Subqueries.Any any when !negated ->
               matches(any, resolve(Subqueries.operandOf(test)));
@@ -92,23 +93,29 @@ public final class SubqueryJoins {
       rows = deferral.rows();
       check = Failures.raise(deferral.rowError());
     }
-    node = new Decorrelator(Correlation.of(node, rows, ids), ids).semiJoin(negated ? JoinKind.ANTI : JoinKind.SEMI, check);
+    node =
+        new Decorrelator(Correlation.of(node, rows, ids), ids)
+            .semiJoin(negated ? JoinKind.ANTI : JoinKind.SEMI, check);
     return true;
   }
 
   private Expr scalar(Node rows, Expr value) {
     if (!Nodes.isOneRow(rows)) {
-      List<Expr> found = aggregate(rows, value.type(), Node.Aggregation.of(AggregateCall.Function.MIN, value));
+      List<Expr> found =
+          aggregate(rows, value.type(), Node.Aggregation.of(AggregateCall.Function.MIN, value));
       return Exprs.when(Exprs.test("at most one row", found.getFirst()), found.getLast());
     }
     // Computed where it is used, the select list does not fail in a CASE branch that is not taken.
     if (rows instanceof Node.Extend extend) {
-      return attach(extend.input()).raising(Exprs.substitute(value, extend.definitions())); } return attach(rows).raising(value);
+      return attach(extend.input()).raising(Exprs.substitute(value, extend.definitions()));
+    }
+    return attach(rows).raising(value);
   }
 
   private Expr exists(Node rows) {
     ColumnRef count = ids.next(SqlType.BIGINT);
-    return attach(new Node.Aggregate(rows, List.of(), Map.of(count, Node.Aggregation.COUNT_ROWS))).raising(Exprs.test(">", count, Exprs.bigint(0)));
+    return attach(new Node.Aggregate(rows, List.of(), Map.of(count, Node.Aggregation.COUNT_ROWS)))
+        .raising(Exprs.test(">", count, Exprs.bigint(0)));
   }
 
   /** True for a match. Otherwise NULL if some comparison was, which takes a NULL on either side. */
@@ -129,7 +136,12 @@ public final class SubqueryJoins {
     Expr noNulls =
         Exprs.and(
             List.of(Exprs.test("=", counts.getFirst(), counts.getLast()), Exprs.isNotNull(probe)));
-    Expr truth = new Expr.Case(List.of(found, empty, noNulls), List.of(Exprs.TRUE, Exprs.FALSE, Exprs.FALSE), Exprs.nullOf(SqlType.BOOLEAN), SqlType.BOOLEAN);
+    Expr truth =
+        new Expr.Case(
+            List.of(found, empty, noNulls),
+            List.of(Exprs.TRUE, Exprs.FALSE, Exprs.FALSE),
+            Exprs.nullOf(SqlType.BOOLEAN),
+            SqlType.BOOLEAN);
     return Failures.unless(Failures.errorOf(operand), truth);
   }
 
@@ -140,9 +152,10 @@ public final class SubqueryJoins {
   /** Attaches the number of rows and one further aggregate of the given type. */
   private List<Expr> aggregate(Node rows, SqlType type, Node.Aggregation other) {
     List<ColumnRef> columns = ids.next(List.of(SqlType.BIGINT, type));
-    Deferral deferral = attach(
-        new Node.Aggregate(
-            rows, List.of(), Exprs.zip(columns, List.of(Node.Aggregation.COUNT_ROWS, other))));
+    Deferral deferral =
+        attach(
+            new Node.Aggregate(
+                rows, List.of(), Exprs.zip(columns, List.of(Node.Aggregation.COUNT_ROWS, other))));
     return Expr.map(List.copyOf(columns), deferral::raising);
   }
 

@@ -1,0 +1,186 @@
+package io.tidemark.dataflow.join;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.RowPicker;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.codec.RowCodec;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes that a join has put off in one shard, first in, first out. Entry 0 holds the numbers
+ * of the first and the next entry, and how far the first has been paired.
+ */
+public final class Backlog {
+  private static final long HEADER = 0;
+  private static final long STOPPED = -1;
+
+  /** An entry meets a whole page at once, so it must be small. */
+  private static final int MAX_ENTRY_ROWS = 64;
+
+  private static final int MAX_ENTRY_BYTES = 8 << 10;
+
+  /** Some changes of one side, all of one sign. */
+  record Entry(int side, Batch changes) {}
+
+  /** Where an entry's pairing stopped, and how many matches its changes had by then. */
+  record Progress(SideTable.Position position, long[] matches) {}
+
+  private final TableId table;
+  private final List<Side> sides;
+  private final BytesVector keys = new BytesVector();
+  private final BytesVector values = new BytesVector();
+  private long first;
+  private long next;
+  private @Nullable Progress progress;
+
+  Backlog(TableId table, List<Side> sides) {
+    this.table = table;
+    this.sides = sides;
+  }
+
+  /** Returns whether a join has work in a shard even if no rows come. */
+  public static boolean exists(TableId table, ShardWriter state) {
+    Backlog backlog = new Backlog(table, List.of());
+    backlog.load(state);
+    return !backlog.isEmpty();
+  }
+
+  void load(ShardWriter state) {
+    first = 1;
+    next = 1;
+    progress = null;
+    byte[] stored = read(HEADER, state);
+    if (stored == null) {
+      return;
+    }
+    ByteBuffer header = ByteBuffer.wrap(stored);
+    first = header.getLong();
+    next = header.getLong();
+    if (header.hasRemaining()) {
+      int key = header.getInt();
+      long[] matches = new long[header.getInt()];
+      Arrays.setAll(matches, _ -> header.getLong());
+      byte[] row = new byte[header.remaining()];
+      header.get(row);
+      progress = new Progress(new SideTable.Position(key, row), matches);
+    }
+  }
+
+  boolean isEmpty() {
+    return first == next;
+  }
+
+  boolean isStopped() {
+    return first == STOPPED;
+  }
+
+  void stop() {
+    first = STOPPED;
+    next = STOPPED;
+    progress = null;
+  }
+
+  /** Adds a side's loaded changes. Retractions go first, so that unique keys stay unique. */
+  void add(int side, Batch input, ShardWriter state) {
+    Changes changes = sides.get(side).changes;
+    List<SqlType> types = sides.get(side).types;
+    RowPicker picker = new RowPicker(types, Exprs.allColumns(types.size()));
+    RowCodec codec = RowCodec.of(types);
+    int[] rows = new int[MAX_ENTRY_ROWS];
+    long[] weights = new long[MAX_ENTRY_ROWS];
+    for (int sign : new int[] {-1, 1}) {
+      for (int change = 0; change < changes.size(); ) {
+        int count = 0;
+        for (int bytes = 0;
+            change < changes.size() && count < MAX_ENTRY_ROWS && bytes < MAX_ENTRY_BYTES;
+            change++) {
+          if (Long.signum(changes.weights[change]) == sign) {
+            rows[count] = changes.inputRows[change];
+            weights[count++] = changes.weights[change];
+            bytes += changes.rows().lengths[changes.rowOf(change)];
+          }
+        }
+        if (count > 0) {
+          byte[] entry =
+              codec.encodeBatch(
+                  new Batch(picker.pick(input, rows, count).columns(), count, weights));
+          write(
+              next++,
+              ByteBuffer.allocate(1 + entry.length).put((byte) side).put(entry).array(),
+              state);
+        }
+      }
+    }
+  }
+
+  Entry peek(ShardWriter state) {
+    byte[] entry = requireNonNull(read(first, state));
+    return new Entry(
+        entry[0],
+        RowCodec.of(sides.get(entry[0]).types)
+            .decodeBatch(Arrays.copyOfRange(entry, 1, entry.length)));
+  }
+
+  @Nullable Progress progress() {
+    return progress;
+  }
+
+  void pause(Progress reached) {
+    progress = reached;
+  }
+
+  void remove(ShardWriter state) {
+    write(first++, null, state);
+    progress = null;
+  }
+
+  void save(ShardWriter state) {
+    if (isEmpty() && !isStopped()) {
+      write(HEADER, null, state);
+      return;
+    }
+    int room =
+        progress == null
+            ? 0
+            : Long.BYTES * (1 + progress.matches.length) + progress.position.row().length;
+    ByteBuffer header = ByteBuffer.allocate(2 * Long.BYTES + room).putLong(first).putLong(next);
+    if (progress != null) {
+      header.putInt(progress.position.key()).putInt(progress.matches.length);
+      Arrays.stream(progress.matches).forEach(header::putLong);
+      header.put(progress.position.row());
+    }
+    write(HEADER, header.array(), state);
+  }
+
+  private byte @Nullable [] read(long number, ShardWriter state) {
+    select(number);
+    state.get(table, keys, values);
+    return values.isNull(0) ? null : values.bytes(0);
+  }
+
+  private void write(long number, byte @Nullable [] value, ShardWriter state) {
+    select(number);
+    if (value == null) {
+      values.addNull();
+    } else {
+      values.add(value);
+    }
+    state.put(table, keys, values);
+  }
+
+  private void select(long number) {
+    keys.clear();
+    values.clear();
+    Counts.append(keys, number + 1);
+  }
+}

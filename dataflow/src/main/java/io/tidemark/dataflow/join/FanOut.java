@@ -1,0 +1,25 @@
+package io.tidemark.dataflow.join;
+
+/** Adds up how many pairs some changes make, and roughly how many bytes those take. */
+final class FanOut {
+  static final int ROW_OVERHEAD_BYTES = 32;
+
+  private long pairs;
+  private long bytes;
+
+  /** Adds the pairs of one key's changes with some rows of the other side. */
+  void add(Changes changes, int key, int rows, long rowBytes) {
+    pairs += (long) changes.countOf(key) * rows;
+    bytes +=
+        changes.countOf(key) * (rowBytes + (long) ROW_OVERHEAD_BYTES * rows)
+            + changes.bytesOf(key) * rows;
+  }
+
+  long pairs() {
+    return pairs;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+}

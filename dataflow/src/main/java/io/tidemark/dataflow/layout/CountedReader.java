@@ -1,0 +1,105 @@
+package io.tidemark.dataflow.layout;
+
+import io.tidemark.dataflow.bytes.Words;
+import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.RowPicker;
+import io.tidemark.plan.SortKey;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.codec.RowCodec;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Reads counted rows, among which some may have failed. Such a row has NULL in each column that is
+ * not known, and is followed by its error, its name and the set of its known columns.
+ */
+public final class CountedReader implements RowReader {
+  private static final List<SqlType> TRAILER = List.of(SqlType.TEXT, SqlType.TEXT, SqlType.BYTEA);
+
+  private final List<SqlType> types;
+  private final CountedRows codec;
+  private final List<FailedRow> failures = new ArrayList<>();
+
+  public CountedReader(List<SqlType> types, List<SortKey> key) {
+    this.types = types;
+    codec = new CountedRows(types, key);
+  }
+
+  /** Returns the one stored key of a failed row. */
+  public BytesVector encode(FailedRow row) {
+    BitSet known = new BitSet();
+    Vector[] columns = Batch.vectorsOf(types);
+    for (int column = 0; column < columns.length; column++) {
+      known.set(column, row.known()[column].size > 0);
+      if (known.get(column)) {
+        columns[column].addFrom(row.known()[column], 0);
+      } else {
+        columns[column].addNull();
+      }
+    }
+    Vector[] trailer = Batch.vectorsOf(TRAILER);
+    ((BytesVector) trailer[0]).add(row.error().toText());
+    ((BytesVector) trailer[1]).add(row.key());
+    ((BytesVector) trailer[2]).add(known.toByteArray());
+    BytesVector tail = new BytesVector();
+    RowCodec.of(TRAILER).encode(new Batch(trailer, 1), tail);
+    BytesVector key = new BytesVector();
+    Words.appendJoined(
+        key,
+        codec.encodeRows(new Batch(columns, 1)),
+        0,
+        tail.data,
+        tail.starts[0],
+        tail.lengths[0]);
+    return key;
+  }
+
+  @Override
+  public Batch read(BytesVector keys, BytesVector values) {
+    failures.clear();
+    Batch rows = codec.decode(keys, values);
+    for (int row = 0; row < rows.size(); row++) {
+      if (codec.trailerAt(keys, row) >= 0) {
+        return withoutFailed(rows, keys);
+      }
+    }
+    return rows;
+  }
+
+  private Batch withoutFailed(Batch rows, BytesVector keys) {
+    int[] sound = new int[rows.size()];
+    int count = 0;
+    for (int row = 0; row < rows.size(); row++) {
+      int at = codec.trailerAt(keys, row);
+      if (at < 0) {
+        sound[count++] = row;
+      } else {
+        failures.add(failedRow(rows, row, keys.data, at));
+      }
+    }
+    return new RowPicker(types, Exprs.allColumns(types.size())).pick(rows, sound, count);
+  }
+
+  private FailedRow failedRow(Batch rows, int row, byte[] data, int at) {
+    Vector[] trailer = Batch.vectorsOf(TRAILER);
+    RowCodec.of(TRAILER).decodeAt(data, new int[] {at}, 1, trailer);
+    Vector[] known = Batch.vectorsOf(types);
+    BitSet.valueOf(((BytesVector) trailer[2]).bytes(0)).stream()
+        .forEach(column -> known[column].addFrom(rows.column(column), row));
+    return new FailedRow(
+        SqlException.fromText(((BytesVector) trailer[0]).text(0)),
+        ((BytesVector) trailer[1]).text(0),
+        known,
+        rows.weight(row));
+  }
+
+  @Override
+  public List<FailedRow> failures() {
+    return failures;
+  }
+}

@@ -1,0 +1,59 @@
+package io.tidemark.query.read;
+
+import io.tidemark.dataflow.layout.RowDecoder;
+import io.tidemark.dataflow.layout.RowReader;
+import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.dataflow.pipeline.PartialPipeline;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Relation;
+import io.tidemark.query.operator.Execution;
+import io.tidemark.query.operator.Expressions;
+import io.tidemark.query.operator.RowTest;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Vector;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Decodes stored rows for a read. One that holds an error fails the read, unless its known columns
+ * show that the read's conditions would drop it.
+ */
+public final class FilteredDecoder implements RowDecoder {
+  private final Execution execution;
+  private final Relation relation;
+  private final RowReader reader;
+  private final List<Expr> conditions;
+  private final Map<Expr, RowTest> tests = new HashMap<>();
+
+  public FilteredDecoder(
+      Execution execution, StoredLayout layout, BitSet wanted, List<Expr> conditions) {
+    this.execution = execution;
+    this.relation = layout.relation();
+    this.reader = layout.newReader(wanted);
+    this.conditions = conditions;
+  }
+
+  @Override
+  public Batch decode(BytesVector keys, BytesVector values) {
+    Batch rows = reader.read(keys, values);
+    for (int i = 0; i < reader.failures().size(); i++) {
+      RowReader.FailedRow row = reader.failures().get(i);
+      if (conditions.stream().noneMatch(condition -> drops(condition, row.known()))) {
+        throw row.in(relation);
+      }
+    }
+    return rows;
+  }
+
+  private boolean drops(Expr condition, Vector[] row) {
+    return PartialPipeline.areKnown(Expressions.columns(new BitSet(), Stream.of(condition)), row)
+        && tests
+                .computeIfAbsent(condition, _ -> new RowTest(execution, condition))
+                .select(new Batch(row, 1))
+            == 0;
+  }
+}
