@@ -16,7 +16,10 @@ import java.util.Optional;
 /** Starts a node's roles on any platform, real or simulated. */
 public final class Roles {
   /** What a process needs beside its heap and store: compiled code, classes, stacks and buffers. */
-  private static final long JVM_BYTES = 320 << 20;
+  private static final long JVM_BYTES = 256 << 20;
+
+  /** On top of that, the collector's tables and the network's buffers grow with the budget. */
+  private static final int MEMORY_PER_JVM_BYTE = 32;
 
   private Roles() {}
 
@@ -35,10 +38,9 @@ public final class Roles {
     }
     LocalShards localShards = LocalShards.NONE;
     if (config.roles().contains(Role.WORKER)) {
-      long storeBytes =
-          Math.max(
-              config.memoryBytes() / 4,
-              config.memoryBytes() - Runtime.getRuntime().maxMemory() - JVM_BYTES);
+      long memory = config.memoryBytes();
+      long jvmBytes = Runtime.getRuntime().maxMemory() + JVM_BYTES + memory / MEMORY_PER_JVM_BYTE;
+      long storeBytes = Math.max(memory / 8, memory - jvmBytes);
       Worker.Settings settings =
           new Worker.Settings(
               coordinators,

@@ -26,7 +26,7 @@ public final class Budget {
   private static final double SMALL_TABLES_SHARE = 0.1;
 
   public final Memory memory;
-  private final long bytes;
+  public final long bytes;
   private final AtomicLong storedKeys = new AtomicLong();
   private final AtomicLong indexBytes = new AtomicLong();
   private long loadingBytes;

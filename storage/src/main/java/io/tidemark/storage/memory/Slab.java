@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Slab {
   private static final long HUGE_PAGE_BYTES = 2 << 20;
+  private static final long PAGE_BYTES = 64 << 10;
+  private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
   private static final Cleaner CLEANER = Cleaner.create();
@@ -35,7 +37,7 @@ final class Slab {
   /** Allocates a slab, which is freed at the latest when this object is collected. */
   Slab(long place, long bytes) {
     boolean huge = IS_LINUX && bytes >= HUGE_PAGE_BYTES;
-    long alignment = huge ? HUGE_PAGE_BYTES : Memory.CACHE_LINE_BYTES;
+    long alignment = huge ? HUGE_PAGE_BYTES : PAGE_BYTES;
     long start = (Long) requireNonNull(call(MALLOC, bytes + alignment + Memory.CACHE_LINE_BYTES));
     if (start == 0) {
       throw new OutOfMemoryError("no room for %d more bytes of rows".formatted(bytes));
@@ -49,7 +51,11 @@ final class Slab {
     }
   }
 
+  /** The C library would keep the pages of a small slab resident, for a thread that may not ask. */
   void free() {
+    if (IS_LINUX) {
+      call(MADVISE, address, bytes, MADV_DONTNEED);
+    }
     release.clean();
   }
 

@@ -112,6 +112,11 @@ final class NodeStore implements Store {
   }
 
   @Override
+  public long memoryBudgetBytes() {
+    return budget.bytes;
+  }
+
+  @Override
   public Usage usage() {
     long live = 0;
     long pinned = 0;
