@@ -13,7 +13,8 @@ import java.util.stream.LongStream;
  * quarter as many follow, and each adds to a basket that has long left memory.
  */
 final class Baskets {
-  static final String COLUMNS = "orders, units, buyer_id, seller_id, item_id, last_order";
+  static final String COLUMNS =
+      "orders, units, buyer_id, seller_id, item_id, first_order, last_order";
 
   private static final int PARTITIONS = 64;
   private static final long START_MILLIS = 1_700_000_000_000L;
@@ -22,7 +23,7 @@ final class Baskets {
   /** Its square fits in a long, and so does the sum of four billion remainders. */
   private static final long PRIME = 2_147_483_647;
 
-  private static final long[] WEIGHTS = {40_503, 65_599, 92_821, 16_807, 48_271, 69_621};
+  private static final long[] WEIGHTS = {40_503, 65_599, 92_821, 16_807, 48_271, 69_621, 39_373};
 
   private final long seed;
   private final long rows;
@@ -57,7 +58,7 @@ final class Baskets {
         CREATE MATERIALIZED VIEW baskets AS
         SELECT (order_id - 1) %% %1$d AS basket, count(*) AS orders, sum(quantity) AS units,
                max(buyer_id) AS buyer_id, max(seller_id) AS seller_id, min(item_id) AS item_id,
-               max(order_id) AS last_order
+               min(order_id) AS first_order, max(order_id) AS last_order
         FROM orders GROUP BY (order_id - 1) %% %1$d
         """
             .formatted(rows),
@@ -66,7 +67,7 @@ final class Baskets {
 
   /** Returns a basket's {@link #COLUMNS}. */
   long[] row(long basket) {
-    long[] row = {0, 0, 0, 0, Long.MAX_VALUE, 0};
+    long[] row = {0, 0, 0, 0, Long.MAX_VALUE, basket + 1, 0};
     Event order = new Event();
     for (long at = basket; at < events(); at += rows) {
       marketplace.generate(EventStream.ORDERS, (int) (at % PARTITIONS), at / PARTITIONS, order);
@@ -75,7 +76,7 @@ final class Baskets {
       row[2] = Math.max(row[2], order.get(Field.BUYER_ID));
       row[3] = Math.max(row[3], order.get(Field.SELLER_ID));
       row[4] = Math.min(row[4], order.get(Field.ITEM_ID));
-      row[5] = order.get(Field.ORDER_ID);
+      row[6] = order.get(Field.ORDER_ID);
     }
     return row;
   }
