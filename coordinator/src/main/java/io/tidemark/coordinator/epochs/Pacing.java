@@ -17,6 +17,8 @@ public final class Pacing {
    */
   private static final long DEEP_BACKLOG_MILLIS = 3000;
 
+  private static final long DEEP_TARGET_NANOS = Duration.ofMillis(550).toNanos();
+
   private static final int MIN_EVENTS = 2_000;
   private static final int MAX_EVENTS = 400_000;
   private static final int TRICKLE_EVENTS = 1;
@@ -55,7 +57,7 @@ public final class Pacing {
 
   /** Learns from an epoch that all members have just sealed. */
   void observe(long closedNanos, long nowNanos, int mostEvents, EpochPlan plan) {
-    long targetNanos = stretch() * TARGET_NANOS;
+    long targetNanos = deepBacklog ? DEEP_TARGET_NANOS : TARGET_NANOS;
     builds.observe(nowNanos - closedNanos, plan, targetNanos);
     // The wait behind an earlier epoch says nothing about this one's size.
     long workNanos = Math.min(nowNanos - closedNanos, nowNanos - sealedNanos.orElse(closedNanos));

@@ -20,11 +20,27 @@ import java.util.TreeMap;
 final class TimeCut {
   private static final long MIN_WINDOW_MILLIS = 1000;
   private static final int EPOCHS_AHEAD = 2;
-  private static final int FAR_TOO_WIDE = 64;
 
   private final SortedMap<RelationId, Cut> cuts = new TreeMap<>();
 
-  private record Cut(long horizonMillis, long windowMillis) {}
+  /** One epoch's limit, and whether all readers had reached the one before it. */
+  private record Cut(long horizonMillis, long windowMillis, boolean afterReached) {
+    /**
+     * Follows what two epochs take in, and does so smoothly: a horizon that jumps leaves readers idle
+     * and then swamps them. Only one that keeps binding doubles, or a sparse year would take long.
+     */
+    long nextWindow(long oldestMillis) {
+      if (afterReached && isReached(oldestMillis)) {
+        return 2 * windowMillis;
+      }
+      long covered = Math.clamp(oldestMillis - (horizonMillis - windowMillis), 0, windowMillis);
+      return Math.max(MIN_WINDOW_MILLIS, (3 * windowMillis + EPOCHS_AHEAD * covered) / 4);
+    }
+
+    boolean isReached(long oldestMillis) {
+      return oldestMillis > horizonMillis;
+    }
+  }
 
   /**
    * Returns each source's horizon for the next epoch.
@@ -51,22 +67,12 @@ final class TimeCut {
       return Long.MIN_VALUE;
     }
     Cut last = cuts.remove(group);
-    long window = MIN_WINDOW_MILLIS;
-    if (last != null) {
-      // The window follows what one epoch can take in: a sparse year must not take a year.
-      // It shrinks gently, since a horizon that jumps leaves the readers idle and then swamps them.
-      long covered =
-          Math.min(oldestMillis, last.horizonMillis) - (last.horizonMillis - last.windowMillis);
-      window = Math.max(window, Math.max(last.windowMillis * 7 / 8, EPOCHS_AHEAD * covered));
-      if (covered < last.windowMillis / FAR_TOO_WIDE) {
-        window = Math.max(MIN_WINDOW_MILLIS, last.windowMillis / 2);
-      }
-    }
+    long window = last == null ? MIN_WINDOW_MILLIS : last.nextWindow(oldestMillis);
     if (oldestMillis >= nowMillis - window) {
       // Nobody is behind. A limit would only hold back producers whose clocks run fast.
       return SourceReader.UNLIMITED;
     }
-    cuts.put(group, new Cut(oldestMillis + window, window));
+    cuts.put(group, new Cut(oldestMillis + window, window, last != null && last.isReached(oldestMillis)));
     return oldestMillis + window;
   }
 

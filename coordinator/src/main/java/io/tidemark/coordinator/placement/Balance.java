@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.placement;
 
+import java.util.LinkedHashMap;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Placement.Member;
 import io.tidemark.protocol.ToCoordinator;
@@ -16,7 +17,7 @@ import java.util.Set;
 /**
  * Gives less work to a node that cannot keep up while others can, whether it is slow or has a hot
  * shard, and gives the work back once it has room. A process that joins a busy cluster starts with
- * little too, since its code is not compiled yet. Each change costs a rollback, so changes are few.
+ * little too, since its code is not compiled yet. Each change is a pause, so changes are few.
  */
 final class Balance {
   private static final double SATURATED = 0.8;
@@ -28,7 +29,7 @@ final class Balance {
    * Any backlog saturates some node, and relieving that one only saturates the next. So a node is
    * relieved only if the others' load is below this share of its own, and only by that much.
    */
-  private static final double HELD_UP = 0.72;
+  private static final double HELD_UP = 0.5;
 
   /** Below this load, a node that warms up can take more. */
   private static final double ROOMY = 0.6;
@@ -47,17 +48,14 @@ final class Balance {
 
   private static final int LEAST_COPY_WEIGHT = 30;
 
-  private static final long RELIEVE_AFTER_NANOS = Duration.ofSeconds(8).toNanos();
-  private static final long SUSPICION_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long RELIEVE_AFTER_NANOS = Duration.ofSeconds(7).toNanos();
   private static final long WARM_AFTER_NANOS = Duration.ofSeconds(8).toNanos();
   private static final long RESTORE_AFTER_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final Workers workers;
   private final Map<NodeId, Standing> standings = new HashMap<>();
   private final Map<Integer, Integer> hotShards = new HashMap<>();
-
-  private Optional<NodeId> suspect = Optional.empty();
-  private long suspectedNanos;
+  private final Loads loads = new Loads();
 
   private record Standing(long incarnation, int weight, boolean warming) {}
 
@@ -88,52 +86,42 @@ final class Balance {
   }
 
   /**
-   * Lowers the weight of a member that cannot keep up, and returns which.
+   * Lowers the weights of the members that hold the others up, and returns the worst of them.
    *
    * @param generationNanos how long the generation has run, and so how settled the figures are
    */
   Optional<NodeId> relieve(Placement placement, long generationNanos) {
-    Load load = load();
-    Optional<NodeId> bottleneck =
-        placement.memberNodes().stream()
-            .filter(workers::isUp)
-            .max(Comparator.comparingDouble(this::busy))
+    Map<NodeId, Double> sample = new LinkedHashMap<>();
+    placement.memberNodes().stream().filter(workers::isUp).forEach(node -> sample.put(node, busy(node)));
+    loads.observe(sample, generationNanos);
+    List<NodeId> strained =
+        sample.keySet().stream()
             .filter(node -> weight(node) > LEAST_WEIGHT && !standing(node).warming)
-            .filter(
-                node -> busy(node) > SATURATED && load.without(busy(node)) < HELD_UP * busy(node));
-    if (!bottleneck.equals(suspect)) {
-      suspect = bottleneck;
-      suspectedNanos = generationNanos;
+            .filter(node -> loads.of(node) > SATURATED && loads.beside(node) < HELD_UP * loads.of(node))
+            .toList();
+    if (strained.isEmpty() || generationNanos < RELIEVE_AFTER_NANOS) {
+      return Optional.empty();
     }
-    // A new generation starts the count afresh.
-    suspectedNanos = Math.min(suspectedNanos, generationNanos);
-    Optional<NodeId> busiest =
-        bottleneck.filter(_ ->
-            generationNanos > RELIEVE_AFTER_NANOS
-                && generationNanos - suspectedNanos > SUSPICION_NANOS);
-    busiest.ifPresent(node -> {
-      reweigh(node, (int) (weight(node) * load.without(busy(node)) / busy(node)), false);
-      learnHotShards(placement);
-    });
-    return busiest;
+    strained.forEach(node -> reweigh(node, (int) (weight(node) * loads.beside(node) / loads.of(node)), false));
+    learnHotShards(placement);
+    return strained.stream().max(Comparator.comparingDouble(loads::of));
   }
 
   /** Raises the weights of all nodes that have room, and returns one of them. */
   Optional<NodeId> restore(Placement placement, long generationNanos) {
-    Load load = load();
     Set<NodeId> members = Set.copyOf(placement.memberNodes());
     List<NodeId> raised = new ArrayList<>();
     for (NodeId node : workers.up()) {
       Standing standing = standing(node);
-      double others = load.without(busy(node));
+      double others = loads.beside(node);
       int weight = standing.weight;
       if (standing.warming) {
-        boolean hasRoom = busy(node) < Math.max(others - MARGIN, ROOMY);
+        boolean hasRoom = loads.of(node) < Math.max(others - MARGIN, ROOMY);
         if (hasRoom && generationNanos > WARM_AFTER_NANOS && members.contains(node)) {
           weight *= WARMING_STEP;
         }
       } else if (generationNanos > RESTORE_AFTER_NANOS) {
-        weight = levelWeight(standing.weight, busy(node), others);
+        weight = levelWeight(standing.weight, loads.of(node), others);
       }
       if (standing.weight < Member.FULL_WEIGHT && weight > standing.weight) {
         reweigh(node, weight, standing.warming);
@@ -196,17 +184,5 @@ final class Balance {
 
   private double busy(NodeId node) {
     return workers.status(node).strain().busy();
-  }
-
-  private Load load() {
-    List<NodeId> up = workers.up();
-    return new Load(up.stream().mapToDouble(this::busy).sum(), up.size());
-  }
-
-  private record Load(double total, int nodes) {
-    /** Returns the mean of the others, given how busy one node is. */
-    double without(double busy) {
-      return nodes > 1 ? (total - busy) / (nodes - 1) : 1;
-    }
   }
 }
