@@ -26,8 +26,9 @@ final class TimeCut {
   /** One epoch's limit, and whether all readers had reached the one before it. */
   private record Cut(long horizonMillis, long windowMillis, boolean afterReached) {
     /**
-     * Follows what two epochs take in, and does so smoothly: a horizon that jumps leaves readers idle
-     * and then swamps them. Only one that keeps binding doubles, or a sparse year would take long.
+     * Follows what two epochs take in, and does so smoothly: a horizon that jumps leaves readers
+     * idle and then swamps them. Only one that keeps binding doubles, or a sparse year would take
+     * long.
      */
     long nextWindow(long oldestMillis) {
       if (afterReached && isReached(oldestMillis)) {
@@ -72,7 +73,9 @@ final class TimeCut {
       // Nobody is behind. A limit would only hold back producers whose clocks run fast.
       return SourceReader.UNLIMITED;
     }
-    cuts.put(group, new Cut(oldestMillis + window, window, last != null && last.isReached(oldestMillis)));
+    cuts.put(
+        group,
+        new Cut(oldestMillis + window, window, last != null && last.isReached(oldestMillis)));
     return oldestMillis + window;
   }
 

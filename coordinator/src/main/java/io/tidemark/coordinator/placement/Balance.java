@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.placement;
 
-import java.util.LinkedHashMap;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Placement.Member;
 import io.tidemark.protocol.ToCoordinator;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -92,17 +92,21 @@ final class Balance {
    */
   Optional<NodeId> relieve(Placement placement, long generationNanos) {
     Map<NodeId, Double> sample = new LinkedHashMap<>();
-    placement.memberNodes().stream().filter(workers::isUp).forEach(node -> sample.put(node, busy(node)));
+    placement.memberNodes().stream()
+        .filter(workers::isUp)
+        .forEach(node -> sample.put(node, busy(node)));
     loads.observe(sample, generationNanos);
     List<NodeId> strained =
         sample.keySet().stream()
             .filter(node -> weight(node) > LEAST_WEIGHT && !standing(node).warming)
-            .filter(node -> loads.of(node) > SATURATED && loads.beside(node) < HELD_UP * loads.of(node))
+            .filter(
+                node -> loads.of(node) > SATURATED && loads.beside(node) < HELD_UP * loads.of(node))
             .toList();
     if (strained.isEmpty() || generationNanos < RELIEVE_AFTER_NANOS) {
       return Optional.empty();
     }
-    strained.forEach(node -> reweigh(node, (int) (weight(node) * loads.beside(node) / loads.of(node)), false));
+    strained.forEach(
+        node -> reweigh(node, (int) (weight(node) * loads.beside(node) / loads.of(node)), false));
     learnHotShards(placement);
     return strained.stream().max(Comparator.comparingDouble(loads::of));
   }

@@ -14,10 +14,14 @@ final class Loads {
 
   /** Takes a sample. A generation that is younger than at the last one starts afresh. */
   void observe(Map<NodeId, Double> sample, long generationNanos) {
-    double kept = generationNanos < sampledNanos ? 0 : Math.exp((sampledNanos - generationNanos) / MEMORY_NANOS);
+    double kept =
+        generationNanos < sampledNanos
+            ? 0
+            : Math.exp((sampledNanos - generationNanos) / MEMORY_NANOS);
     sampledNanos = generationNanos;
     Map<NodeId, Double> next = new HashMap<>();
-    sample.forEach((node, now) -> next.put(node, kept * busy.getOrDefault(node, now) + (1 - kept) * now));
+    sample.forEach(
+        (node, now) -> next.put(node, kept * busy.getOrDefault(node, now) + (1 - kept) * now));
     busy = next;
     total = sample.keySet().stream().mapToDouble(this::of).sum();
   }
