@@ -6,13 +6,13 @@
 -- * top_sellers is left to the database that would serve Flink's output.
 
 CREATE TABLE events (
-    ts STRING, buyer_id BIGINT, seller_id BIGINT, item_id BIGINT, kind STRING, action STRING,
+    ts STRING, order_id BIGINT, buyer_id BIGINT, seller_id BIGINT, item_id BIGINT, kind STRING, action STRING,
     quantity INT, unit_price DOUBLE, country STRING, delta INT
 ) WITH ('connector' = 'kafka', 'properties.bootstrap.servers' = :'brokers', 'topic' = 'orders;carts;stock_moves',
         'scan.startup.mode' = 'earliest-offset', 'scan.bounded.mode' = 'latest-offset', 'format' = 'json');
 
 CREATE TEMPORARY VIEW moves AS
-SELECT ts, buyer_id, seller_id, item_id, country,
+SELECT ts, order_id, buyer_id, seller_id, item_id, country,
        coalesce(delta, 0)                                                              AS received,
        CASE kind WHEN 'placed' THEN quantity WHEN 'refunded' THEN -quantity ELSE 0 END AS sold,
        CASE action WHEN 'add' THEN quantity WHEN 'remove' THEN -quantity ELSE 0 END    AS in_carts,

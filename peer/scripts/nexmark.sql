@@ -1,4 +1,4 @@
--- The queries of examples/nexmark that aggregate or rank, in Flink's dialect. Windows use Flink's own
+-- The queries of examples/nexmark, in Flink's dialect. Windows use Flink's own
 -- operators, which emit each window once and then forget it. Queries without windows read the topics
 -- with times as text, which sorts as they do and is far cheaper than Flink's parser.
 
@@ -157,3 +157,69 @@ CREATE VIEW q19 AS
 SELECT *
 FROM (SELECT *, row_number() OVER (PARTITION BY auction ORDER BY price DESC, date_time) AS place FROM bid) AS ranked
 WHERE place <= 10;
+
+-- The queries that neither aggregate nor rank.
+
+CREATE TABLE person (
+    id BIGINT, name STRING, city STRING, state STRING
+) WITH ('connector' = 'kafka', 'properties.bootstrap.servers' = :'brokers', 'topic' = 'person',
+        'scan.startup.mode' = 'earliest-offset', 'scan.bounded.mode' = 'latest-offset', 'format' = 'json');
+
+CREATE TABLE side_input (
+    `key` BIGINT, `value` STRING
+) WITH ('connector' = 'kafka', 'properties.bootstrap.servers' = :'brokers', 'topic' = 'side_input',
+        'scan.startup.mode' = 'earliest-offset', 'scan.bounded.mode' = 'latest-offset', 'format' = 'json');
+
+CREATE VIEW q0 AS
+SELECT auction, bidder, price, date_time, extra FROM bid;
+
+CREATE VIEW q1 AS
+SELECT auction, bidder, 0.908 * price AS price, date_time, extra FROM bid;
+
+CREATE VIEW q2 AS
+SELECT auction, price FROM bid WHERE mod(auction, 123) = 0;
+
+CREATE VIEW q3 AS
+SELECT p.name, p.city, p.state, a.id
+FROM auction AS a
+JOIN person AS p ON p.id = a.seller
+WHERE a.category = 10 AND p.state IN ('OR', 'ID', 'CA');
+
+CREATE VIEW q10 AS
+SELECT auction, bidder, price, date_time, extra,
+       substring(date_time, 1, 10) AS bid_day, substring(date_time, 12, 5) AS bid_minute
+FROM bid;
+
+CREATE VIEW q13 AS
+SELECT b.auction, b.bidder, b.price, b.date_time, s.`value`
+FROM bid AS b
+JOIN side_input AS s ON s.`key` = mod(b.auction, 10000);
+
+CREATE VIEW q14 AS
+SELECT auction, bidder, 0.908 * price AS price,
+       CASE WHEN substring(date_time, 12, 2) BETWEEN '08' AND '18' THEN 'dayTime'
+            WHEN substring(date_time, 12, 2) NOT BETWEEN '07' AND '19' THEN 'nightTime'
+            ELSE 'otherTime' END AS time_of_day,
+       date_time, extra,
+       char_length(extra) - char_length(replace(extra, 'c', '')) AS c_count
+FROM bid
+WHERE 0.908 * price > 1000000 AND 0.908 * price < 50000000;
+
+CREATE VIEW q20 AS
+SELECT b.*, a.item_name, a.description, a.initial_bid, a.reserve, a.date_time AS auction_date_time,
+       a.expires, a.seller, a.category, a.extra AS auction_extra
+FROM bid AS b
+JOIN auction AS a ON a.id = b.auction
+WHERE a.category = 10;
+
+CREATE VIEW q21 AS
+SELECT auction, bidder, price, channel,
+       CASE lower(channel) WHEN 'apple' THEN '0' WHEN 'google' THEN '1' WHEN 'facebook' THEN '2' WHEN 'baidu' THEN '3'
+            ELSE split_index(split_index(url, '&channel_id=', 1), '&', 0) END AS channel_id
+FROM bid
+WHERE position('&channel_id=' IN url) > 0 OR lower(channel) IN ('apple', 'google', 'facebook', 'baidu');
+
+CREATE VIEW q22 AS
+SELECT auction, bidder, price, channel,
+       split_index(url, '/', 3) AS dir1, split_index(url, '/', 4) AS dir2, split_index(url, '/', 5) AS dir3
+FROM bid;

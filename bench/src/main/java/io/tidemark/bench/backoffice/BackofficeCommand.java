@@ -2,11 +2,15 @@ package io.tidemark.bench.backoffice;
 
 import io.tidemark.bench.backlog.Backlog;
 import io.tidemark.bench.backlog.Digest;
+import io.tidemark.bench.backlog.Effort;
 import io.tidemark.bench.backlog.History;
 import io.tidemark.bench.backlog.Pipeline;
 import io.tidemark.bench.backlog.Positive;
 import io.tidemark.bench.backlog.Rows;
 import io.tidemark.bench.backlog.Topic;
+import io.tidemark.bench.flink.BackofficeOnFlink;
+import io.tidemark.bench.flink.Flink;
+import io.tidemark.bench.flink.Tuning;
 import io.tidemark.bench.load.Scripts;
 import io.tidemark.bench.marrowgate.Testbed;
 import io.tidemark.bench.marrowgate.TestbedOptions;
@@ -41,11 +45,25 @@ public final class BackofficeCommand implements Callable<Integer> {
       description = "The main job's; the catalog and payments come on top. Default: 100000000.")
   private long events = 100_000_000;
 
+  @Option(
+      names = "--warmup",
+      paramLabel = "SECONDS",
+      description = "Runs each job for up to this long before it is measured. Default: 10.")
+  private int warmupSeconds = 10;
+
+  @Option(names = "--flink", description = "Then runs the same job on Flink SQL.")
+  private boolean withFlink;
+
+  @Mixin private Tuning.Options tunings = new Tuning.Options();
   @Mixin private History.Options traffic = new History.Options();
   @Mixin private TestbedOptions where = new TestbedOptions();
 
   @Override
   public Integer call() throws Exception {
+    if (withFlink) {
+      Flink.build();
+    }
+    Duration warmup = Duration.ofSeconds(warmupSeconds);
     try (Testbed testbed = new Testbed(where)) {
       System.out.printf("Seed %d; logs in %s%n", traffic.seed(), testbed.dir());
       testbed.start();
@@ -58,11 +76,20 @@ public final class BackofficeCommand implements Callable<Integer> {
       System.out.println("Kafka holds " + backlog.eventsByTopic());
       List<String> script = new ArrayList<>(Scripts.mainJob(testbed.brokers()));
       script.addAll(Scripts.of("examples/marrowgate/backoffice.sql", testbed.brokers()));
+      Effort ours;
       try (Pipeline pipeline = new Pipeline(testbed, backlog, script)) {
-        System.out.println("Tidemark " + pipeline.drain(Duration.ZERO).describe());
+        ours = pipeline.drain(warmup);
+        System.out.println("Tidemark " + ours.describe());
         boolean backOfficeRight = check(pipeline.connection(), history, catalog, payments);
-        return history.checkTables(testbed.gateways().getFirst()) && backOfficeRight ? 0 : 1;
+        if (!history.checkTables(testbed.gateways().getFirst()) || !backOfficeRight) {
+          return 1;
+        }
       }
+      if (withFlink) {
+        testbed.stopCluster();
+        BackofficeOnFlink.compare(new Flink(testbed, warmup), tunings, ours);
+      }
+      return 0;
     }
   }
 

@@ -12,7 +12,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -59,7 +61,34 @@ public final class Flink {
     return Scripts.of("peer/scripts/" + name, testbed.brokers());
   }
 
-  Result run(List<String> job, Tuning tuning, long events)
+  /**
+   * Runs a job under each tuning, prints a line for each, and returns the ratio to the cheapest.
+   */
+  double bestRatio(
+      String label,
+      Function<Tuning, List<String>> job,
+      Tuning.Options tunings,
+      Tuning usual,
+      Effort ours)
+      throws IOException, InterruptedException {
+    double best = Double.POSITIVE_INFINITY;
+    for (Tuning departures : tunings.all()) {
+      Tuning tuning = departures.over(usual);
+      Result theirs = run(job.apply(tuning), tuning, ours.events());
+      double ratio = theirs.effort().cpuSeconds() / ours.cpuSeconds();
+      best = Math.min(best, ratio);
+      System.out.printf(
+          Locale.ROOT,
+          "Flink %s%s; Tidemark does %.2f times as many; %s%n",
+          label,
+          theirs.describe(),
+          ratio,
+          tuning.describe());
+    }
+    return best;
+  }
+
+  private Result run(List<String> job, Tuning tuning, long events)
       throws IOException, InterruptedException {
     Path dir = Files.createDirectory(testbed.dir().resolve("flink-" + ++jobs));
     Path state = dir.resolve("state");

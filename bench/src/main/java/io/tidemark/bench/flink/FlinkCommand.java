@@ -9,8 +9,6 @@ import io.tidemark.bench.load.Scripts;
 import io.tidemark.bench.marrowgate.Testbed;
 import io.tidemark.bench.marrowgate.TestbedOptions;
 import java.time.Duration;
-import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,17 +58,13 @@ public final class FlinkCommand implements Callable<Integer> {
       }
       testbed.stopCluster();
       Flink flink = new Flink(testbed, warmup);
-      for (Tuning departures : tunings.all()) {
-        Tuning tuning = departures.over(BEST);
-        List<String> job = flink.script("marrowgate-" + tuning.choice("sql") + ".sql");
-        Flink.Result theirs = flink.run(job, tuning, backlog.events());
-        System.out.printf(
-            Locale.ROOT,
-            "Flink    %s; Tidemark does %.2f times as many; %s%n",
-            theirs.describe(),
-            theirs.effort().cpuSeconds() / ours.cpuSeconds(),
-            tuning.describe());
-      }
+      var _ =
+          flink.bestRatio(
+              "   ",
+              tuning -> flink.script("marrowgate-" + tuning.choice("sql") + ".sql"),
+              tunings,
+              BEST,
+              ours);
       return 0;
     }
   }

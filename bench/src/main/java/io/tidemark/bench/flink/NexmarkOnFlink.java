@@ -6,12 +6,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Runs on Flink those of Nexmark's queries that peer/scripts/nexmark.sql has. */
+/** Runs Nexmark's queries on Flink. */
 public final class NexmarkOnFlink {
   private static final Tuning BEST =
       Tuning.parse("state=changelog,phases=2,batch=50000,collector=Parallel");
+
+  private static final Pattern SUMMARISES = Pattern.compile("GROUP BY|OVER \\(");
 
   private NexmarkOnFlink() {}
 
@@ -25,35 +28,17 @@ public final class NexmarkOnFlink {
       String name = query.getKey();
       List<String> views =
           script.stream().filter(sql -> sql.startsWith("CREATE VIEW " + name + " ")).toList();
-      if (!views.isEmpty()) {
-        List<String> job = Stream.concat(tables.stream(), views.stream()).toList();
-        ratios.add(bestRatio(flink, tunings, name, job, query.getValue()));
+      List<String> job = Stream.concat(tables.stream(), views.stream()).toList();
+      double ratio =
+          flink.bestRatio("%-4s".formatted(name), _ -> job, tunings, BEST, query.getValue());
+      if (SUMMARISES.matcher(views.getFirst()).find()) {
+        ratios.add(ratio);
       }
     }
     System.out.printf(
         Locale.ROOT,
-        "Over %d queries, Tidemark does %.2f times as many as Flink's best (geometric mean)%n",
+        "Over the %d queries that aggregate or rank, Tidemark does %.2f times as many as Flink's best (geometric mean)%n",
         ratios.size(),
         Math.exp(ratios.stream().mapToDouble(Math::log).average().orElse(0)));
-  }
-
-  private static double bestRatio(
-      Flink flink, Tuning.Options tunings, String name, List<String> job, Effort ours)
-      throws IOException, InterruptedException {
-    double best = Double.POSITIVE_INFINITY;
-    for (Tuning departures : tunings.all()) {
-      Tuning tuning = departures.over(BEST);
-      Flink.Result theirs = flink.run(job, tuning, ours.events());
-      double ratio = theirs.effort().cpuSeconds() / ours.cpuSeconds();
-      best = Math.min(best, ratio);
-      System.out.printf(
-          Locale.ROOT,
-          "Flink %-4s%s; Tidemark does %.2f times as many; %s%n",
-          name,
-          theirs.describe(),
-          ratio,
-          tuning.describe());
-    }
-    return best;
   }
 }

@@ -54,9 +54,7 @@ public final class NexmarkCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Default: a new one.")
   private long seed = new SecureRandom().nextLong(Long.MAX_VALUE);
 
-  @Option(
-      names = "--flink",
-      description = "Then runs those of the queries that aggregate or rank on Flink SQL.")
+  @Option(names = "--flink", description = "Then runs the queries on Flink SQL.")
   private boolean withFlink;
 
   @Mixin private Tuning.Options tunings = new Tuning.Options();
