@@ -37,6 +37,27 @@ class SpaceTest extends StoreStory {
   }
 
   @Test
+  void aPinThatLastsLeavesMemoryAndIsWrittenOnlyOnce() {
+    IntStream.range(0, SHARDS).forEach(node.store::create);
+    churn(20, SHARDS);
+    long withoutPin = bytesWrittenBy(() -> churn(100, SHARDS));
+    Stamp pin = new Stamp(1, epoch);
+    String pinned = Rows.get(shard().snapshot(pin), STOCK, KEYS.getFirst());
+    churn(100, SHARDS, pin.epoch());
+    assertThat(bytesWrittenBy(() -> churn(100, SHARDS, pin.epoch())))
+        .isLessThan(withoutPin + withoutPin / 10);
+    assertThat(node.store.holdings())
+        .filteredOn(held -> held.purpose() == Holding.Purpose.PINNED_VERSIONS)
+        .isNotEmpty()
+        .allMatch(held -> held.memoryBytes() <= held.diskBytes() / 50);
+
+    node.machine.restart();
+    assertThat(Rows.get(shard().snapshot(pin), STOCK, KEYS.getFirst()))
+        .isEqualTo(pinned)
+        .isNotEqualTo(stockOf(KEYS.getFirst()));
+  }
+
+  @Test
   void aCopyThatGetsNoDeltasDoesNotHoldTheLog() {
     IntStream.range(0, SHARDS).forEach(node.store::create);
     churn(20, SHARDS);
@@ -75,6 +96,12 @@ class SpaceTest extends StoreStory {
     assertThat(node.store.usage().pinnedBytes()).isGreaterThan(5_000_000);
     commit();
     assertNearlyEmpty();
+  }
+
+  private long bytesWrittenBy(Runnable work) {
+    long before = node.store.usage().writtenBytes();
+    work.run();
+    return node.store.usage().writtenBytes() - before;
   }
 
   private Stamp fill() {

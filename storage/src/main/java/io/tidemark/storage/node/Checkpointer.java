@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * Gives copies new segments. A segment serves reads as soon as it is written, and becomes durable
@@ -40,7 +41,7 @@ final class Checkpointer {
    */
   void write(Copy copy, Checkpoint.Reason reason, Runnable whileFrozen) {
     files.attempt(() -> {
-      long id = files.manifest.newId();
+      List<Long> created = new ArrayList<>();
       try (Checkpoint checkpoint = copy.state.freeze(reason)) {
         if (checkpoint.isWhole()) {
           copy.needsRewrite = false;
@@ -48,22 +49,25 @@ final class Checkpointer {
         }
         whileFrozen.run();
         Copy.Logged tail = copy.tail();
-        Stack stack = install(copy, checkpoint, id);
+        Stack stack = install(copy, checkpoint, created);
         copy.neededFrom = tail.position();
-        synchronized (unsaved) {
-          unsaved.add(
-              new Unsaved(
-                  new Base(copy.shard, copy.id, stack.ids(), tail.stamp(), tail.position()),
-                  stack));
-        }
+        saveLater(copy, stack);
       } catch (EpochGone _) {
-        files.folder.delete(FileKind.SEGMENT.fileName(id));
+        created.forEach(id -> files.folder.delete(FileKind.SEGMENT.fileName(id)));
       } catch (StorageFailure e) {
         files.fail(e);
       } finally {
         copy.state.thaw();
       }
     });
+  }
+
+  /** Gives up the archives that a claimed copy no longer needs. The next save deletes them. */
+  void dropReleasedArchives(Copy copy) {
+    Stack stack = copy.state.archives.dropReleased();
+    if (stack != null) {
+      saveLater(copy, stack);
+    }
   }
 
   /** Makes the checkpoints so far durable, and deletes the files that they replace. */
@@ -87,7 +91,7 @@ final class Checkpointer {
   private void save(List<Unsaved> batch) {
     Map<Long, Stack> latest = new TreeMap<>();
     batch.forEach(entry -> latest.put(entry.base().copy(), entry.stack()));
-    latest.values().forEach(stack -> stack.segments().forEach(Segment::sync));
+    latest.values().forEach(Stack::sync);
     files.manifest.advance(batch.stream().map(Unsaved::base).toList());
     files.manifest.save();
   }
@@ -100,16 +104,35 @@ final class Checkpointer {
     }
   }
 
-  private Stack install(Copy copy, Checkpoint checkpoint, long id) {
-    try (Disk.File file = files.folder.create(FileKind.SEGMENT.fileName(id))) {
-      checkpoint.writeTo(file);
-      writtenBytes.addAndGet(file.size());
-      Segment segment = files.openSegment(id, false);
-      try {
-        return copy.state.spiller.install(checkpoint, segment);
-      } finally {
-        segment.release();
+  private void saveLater(Copy copy, Stack stack) {
+    Base base =
+        new Base(copy.shard, copy.id, stack.ids(), stack.newest().horizon(), copy.neededFrom);
+    synchronized (unsaved) {
+      unsaved.add(new Unsaved(base, stack));
+    }
+  }
+
+  private Stack install(Copy copy, Checkpoint checkpoint, List<Long> created) {
+    Segment segment = create(checkpoint::writeTo, created);
+    Segment archive = null;
+    try {
+      archive = checkpoint.hasArchive() ? create(checkpoint::writeArchiveTo, created) : null;
+      return copy.state.spiller.install(checkpoint, segment, archive);
+    } finally {
+      segment.release();
+      if (archive != null) {
+        archive.release();
       }
+    }
+  }
+
+  private Segment create(Consumer<Disk.File> contents, List<Long> created) {
+    long id = files.manifest.newId();
+    created.add(id);
+    try (Disk.File file = files.folder.create(FileKind.SEGMENT.fileName(id))) {
+      contents.accept(file);
+      writtenBytes.addAndGet(file.size());
+      return files.openSegment(id, false);
     }
   }
 }

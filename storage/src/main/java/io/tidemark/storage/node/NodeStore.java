@@ -11,6 +11,9 @@ import io.tidemark.storage.Usage;
 import io.tidemark.storage.file.Base;
 import io.tidemark.storage.file.LostFiles;
 import io.tidemark.storage.memory.Budget;
+import io.tidemark.storage.segment.Directory;
+import io.tidemark.storage.segment.Segment;
+import io.tidemark.storage.segment.Stack;
 import io.tidemark.storage.shard.Holdings;
 import io.tidemark.storage.shard.ShardState;
 import io.tidemark.storage.shard.Size;
@@ -125,7 +128,12 @@ final class NodeStore implements Store {
       Size size = copy.state.size();
       live += size.liveBytes();
       pinned += size.pinnedBytes();
-      segments += copy.state.stack().fileBytes();
+      Stack stack = copy.state.stack();
+      segments += stack.fileBytes();
+      for (Segment archive : stack.archives()) {
+        pinned += archive.directory.sum(Directory.Part::dataBytes);
+        segments += archive.fileBytes();
+      }
     }
     long log = files.log.bytes();
     long free = files.freeBytes();
@@ -241,6 +249,9 @@ final class NodeStore implements Store {
     for (Copy copy : copies) {
       if (!copy.collectIfIdle(retention)) {
         scheduleSweep();
+      }
+      if (!copy.state.stack().archives().isEmpty()) {
+        copy.ifUnclaimed(() -> checkpointer.dropReleasedArchives(copy));
       }
     }
     files.attempt(() -> lostFiles.noteCommitted(retention.committed().epoch()));

@@ -40,6 +40,10 @@ public record Directory(int shard, long after, List<Stamp> stamps, Map<TableId, 
     }
   }
 
+  public boolean isWhole() {
+    return after == NOTHING_OLDER;
+  }
+
   public Stamp horizon() {
     return stamps.getLast();
   }

@@ -56,8 +56,16 @@ public final class Segment {
 
   /** Reads the whole segment, so that keys can be looked up in it. */
   public void index() {
+    index(context.budget.filterBitsPerKey(directory.isWhole()));
+  }
+
+  /** As {@link #index()}, for a segment that is the only place to look, and so needs no filter. */
+  public void indexAsArchive() {
+    index(0);
+  }
+
+  private void index(double filterBits) {
     Budget budget = context.budget;
-    double filterBits = budget.filterBitsPerKey(directory.after() == Directory.NOTHING_OLDER);
     directory
         .parts()
         .forEach((table, part) -> {

@@ -3,6 +3,8 @@ package io.tidemark.storage.segment;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.table.Key;
+import io.tidemark.types.Stamp;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
@@ -11,6 +13,9 @@ import java.util.stream.Stream;
 /**
  * One copy's segments, newest first. Together they hold the copy at the newest one's horizon and at
  * its pins. A stack never changes, and whoever holds it holds its segments.
+ *
+ * <p>Beside them it may have <i>archives</i>: segments that each hold the whole copy at some older
+ * pins, of which the others then know nothing.
  */
 public final class Stack {
   public static final Stack EMPTY = new Stack(List.of());
@@ -22,12 +27,15 @@ public final class Stack {
   private static final double MAX_NEWER_SHARE_OF_OLDEST = 0.2;
 
   private final List<Segment> segments;
+  private final List<Segment> archives;
   private final long fileBytes;
   private final long dataBytes;
 
-  /** Takes over the caller's hold on each segment. */
+  /** Takes over the caller's hold on each segment. Those after the first whole one are archives. */
   public Stack(List<Segment> newestFirst) {
-    segments = List.copyOf(newestFirst);
+    long partial = newestFirst.stream().takeWhile(segment -> !segment.directory.isWhole()).count();
+    segments = newestFirst.stream().limit(partial + 1).toList();
+    archives = newestFirst.stream().skip(partial + 1).toList();
     fileBytes = segments.stream().mapToLong(Segment::fileBytes).sum();
     dataBytes =
         segments.stream()
@@ -39,8 +47,21 @@ public final class Stack {
     return segments;
   }
 
+  public List<Segment> archives() {
+    return archives;
+  }
+
+  /** Returns the ids of the segments, and then those of the archives. */
   public List<Long> ids() {
-    return segments.stream().map(segment -> segment.id).toList();
+    return all().map(segment -> segment.id).toList();
+  }
+
+  /** Returns all epochs that it holds, oldest first. */
+  public List<Stamp> stamps() {
+    return Stream.concat(archives.stream(), segments.stream().limit(1))
+        .flatMap(segment -> segment.directory.stamps().stream())
+        .sorted(Comparator.comparingLong(Stamp::epoch))
+        .toList();
   }
 
   public Directory newest() {
@@ -51,6 +72,7 @@ public final class Stack {
     return segments.getLast().directory;
   }
 
+  /** Leaves out the archives, as do the other sizes. */
   public long fileBytes() {
     return fileBytes;
   }
@@ -107,8 +129,12 @@ public final class Stack {
 
   /** Returns a stack with one segment in place of the newest few. The caller holds it. */
   public Stack replacing(int count, Segment merged) {
-    return new Stack(Stream.concat(Stream.of(merged), segments.stream().skip(count)).toList())
-        .retain();
+    return new Stack(Stream.concat(Stream.of(merged), all().skip(count)).toList()).retain();
+  }
+
+  /** Returns a stack with these archives in place of its own. The caller holds it. */
+  public Stack withArchives(List<Segment> kept) {
+    return new Stack(Stream.concat(segments.stream(), kept.stream()).toList()).retain();
   }
 
   /** Checks that the segments belong to the shard and follow each other. */
@@ -121,14 +147,29 @@ public final class Stack {
       }
       after = segment.directory.horizon().epoch();
     }
+    for (Segment archive : archives) {
+      if (archive.directory.shard() != shard || !archive.directory.isWhole()) {
+        throw new StorageFailure("an archive of shard %d belongs elsewhere".formatted(shard), null);
+      }
+    }
   }
 
   public Stack retain() {
     segments.forEach(Segment::retain);
+    archives.forEach(Segment::retain);
     return this;
   }
 
   public void release() {
     segments.forEach(Segment::release);
+    archives.forEach(Segment::release);
+  }
+
+  public void sync() {
+    all().forEach(Segment::sync);
+  }
+
+  private Stream<Segment> all() {
+    return Stream.concat(segments.stream(), archives.stream());
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.storage.shard;
 
 import io.tidemark.storage.Holding.Purpose;
 import io.tidemark.storage.segment.Directory;
+import io.tidemark.storage.segment.Segment;
 import io.tidemark.storage.segment.Stack;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
@@ -43,6 +44,9 @@ record Census(Tables tables, Chain chain) {
       fileBytes -= addTo(holdings, table);
     }
     holdings.add(null, Purpose.OBSOLETE_VERSIONS, 0, fileBytes);
+    for (Segment archive : tables.stack.archives()) {
+      addTo(holdings, archive);
+    }
     long undoBytes = tables.undo.heldBytes();
     for (UndoRun run : tables.runsOf(chain.between(chain.horizon().number(), Long.MAX_VALUE))) {
       holdings.add(run.table.id.relation(), Purpose.RECENT_VERSIONS, run.end - run.start, 0);
@@ -74,8 +78,25 @@ record Census(Tables tables, Chain chain) {
     return file;
   }
 
+  private static void addTo(Holdings holdings, Segment archive) {
+    Stack alone = new Stack(List.of(archive));
+    Directory directory = archive.directory;
+    directory
+        .parts()
+        .forEach((id, part) ->
+            holdings.add(
+                id.relation(), Purpose.PINNED_VERSIONS, alone.indexBytes(id), part.fileBytes()));
+    holdings.add(
+        null,
+        Purpose.PINNED_VERSIONS,
+        0,
+        archive.fileBytes() - directory.sum(Directory.Part::fileBytes));
+  }
+
   private boolean pinsNeedOlderSegments() {
-    return tables.isSpilled() && chain.oldest().number() < tables.stack.newest().horizon().epoch();
+    return tables.isSpilled()
+        && chain.unarchivedPins().stream()
+            .anyMatch(pin -> pin.number() < tables.stack.newest().horizon().epoch());
   }
 
   /** Only a merge finds out which old versions pins see. Until then, all count that might. */

@@ -3,6 +3,7 @@ package io.tidemark.storage.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.types.Stamp;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +49,11 @@ final class Chain {
     return horizon;
   }
 
-  Epoch oldest() {
-    return requireNonNull(epochs.firstEntry()).getValue();
+  /** Returns the pins for which memory or the ordinary segments keep versions, oldest first. */
+  List<Epoch> unarchivedPins() {
+    List<Epoch> pins = new ArrayList<>(pins());
+    pins.removeIf(pin -> pin.archive != null);
+    return pins;
   }
 
   /** Returns the pins below the horizon, oldest first. */

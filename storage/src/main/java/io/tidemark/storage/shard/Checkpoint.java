@@ -1,18 +1,11 @@
 package io.tidemark.storage.shard;
 
 import io.tidemark.runtime.Disk;
-import io.tidemark.storage.KeyRange;
-import io.tidemark.storage.format.Output;
 import io.tidemark.storage.segment.Directory;
 import io.tidemark.storage.segment.Merge;
-import io.tidemark.storage.segment.RecordWriter;
 import io.tidemark.storage.segment.Records;
 import io.tidemark.storage.segment.SegmentWriter;
 import io.tidemark.storage.segment.Stack;
-import io.tidemark.storage.table.Cursor;
-import io.tidemark.storage.table.Page;
-import io.tidemark.storage.table.Row;
-import io.tidemark.types.Stamp;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,21 +36,23 @@ public final class Checkpoint implements AutoCloseable {
 
   private final Tables tables;
   private final Stack stack;
-  private final List<Epoch> pins;
-  private final List<Stamp> stamps;
+  private final List<Epoch> archived;
+  private final VersionWriter versions;
   private final Map<Table, Long> liveBytes = new LinkedHashMap<>();
   private final boolean isFromMemoryAlone;
 
-  /** Versions from this one on are not in the segments that are read or kept. */
-  private final long firstNewVersion;
-
-  /** The caller holds the monitor of the tables. */
-  Checkpoint(Tables tables, Chain chain, Reason reason) {
+  /**
+   * The caller holds the monitor of the tables.
+   *
+   * @param archived the pins that go to an archive instead
+   */
+  Checkpoint(Tables tables, Chain chain, Reason reason, List<Epoch> archived) {
+    this.archived = archived;
     this.tables = tables;
     stack = tables.stack.retain();
     horizon = chain.horizon();
-    pins = chain.pins();
-    stamps = Stream.concat(pins.stream(), Stream.of(horizon)).map(Epoch::stamp).toList();
+    List<Epoch> pins =
+        chain.unarchivedPins().stream().filter(pin -> !archived.contains(pin)).toList();
     tables.all().forEach(table -> liveBytes.put(table, table.liveBytes));
     for (UndoRun run : tables.runsOf(chain.between(horizon.number(), Long.MAX_VALUE)).reversed()) {
       liveBytes.replace(run.table, run.liveBytesBefore);
@@ -68,7 +63,11 @@ public final class Checkpoint implements AutoCloseable {
                 && pins.isEmpty()
                 && tables.all().stream().noneMatch(table -> table.isPartial));
     spills = !isFromMemoryAlone || reason == Reason.SPILL;
-    firstNewVersion = isFromMemoryAlone ? 0 : tables.diskMark;
+    versions =
+        new VersionWriter(
+            tables,
+            Stream.concat(pins.stream(), Stream.of(horizon)).toList(),
+            isFromMemoryAlone ? 0 : tables.diskMark);
     mergedCount =
         isFromMemoryAlone || reason == Reason.REWRITE
             ? stack.segments().size()
@@ -91,15 +90,27 @@ public final class Checkpoint implements AutoCloseable {
         isWhole()
             ? Directory.NOTHING_OLDER
             : stack.segments().get(mergedCount).directory.horizon().epoch();
-    SegmentWriter writer = new SegmentWriter(file, tables.shard, after, stamps);
+    SegmentWriter writer = new SegmentWriter(file, tables.shard, after, versions.stamps);
     liveBytes.forEach((table, bytes) -> {
-      Scan scan = new Scan(new Cursor(KeyRange.ALL, null), horizon, tables);
       if (isFromMemoryAlone || mergedCount == 0) {
-        writer.write(table.id, bytes, records -> writePage(table, scan, records));
+        writer.write(table.id, bytes, versions.pagesOf(table));
       } else {
-        writer.write(table.id, bytes, merge(table, scan)::writePage);
+        writer.write(table.id, bytes, merge(table)::writePage);
       }
     });
+    writer.finish();
+  }
+
+  public boolean hasArchive() {
+    return !archived.isEmpty();
+  }
+
+  /** As {@link #writeTo}, for the archive. */
+  public void writeArchiveTo(Disk.File file) {
+    VersionWriter pinned = new VersionWriter(tables, archived, 0);
+    SegmentWriter writer =
+        new SegmentWriter(file, tables.shard, Directory.NOTHING_OLDER, pinned.stamps);
+    liveBytes.keySet().forEach(table -> writer.write(table.id, 0, pinned.pagesOf(table)));
     writer.finish();
   }
 
@@ -113,60 +124,10 @@ public final class Checkpoint implements AutoCloseable {
     return Math.min(rows, horizon.changes - tables.changesOnDisk) * USUAL_RECORD_BYTES;
   }
 
-  private Merge merge(Table table, Scan scan) {
+  private Merge merge(Table table) {
     long after = stack.newest().horizon().epoch();
-    Output page = new Output();
-    RecordWriter records = new RecordWriter(page, after, stamps, () -> {});
-    Records.Blocks memory =
-        () -> {
-          if (scan.isFinished()) {
-            return null;
-          }
-          page.clear();
-          writePage(table, scan, records);
-          return page.read();
-        };
     return new Merge(table.id)
-        .add(new Records(memory, after))
+        .add(new Records(versions.blocksOf(table, after), after))
         .addAll(stack.segments().subList(0, mergedCount));
-  }
-
-  private boolean writePage(Table table, Scan scan, RecordWriter records) {
-    long ticket = tables.beginRead(horizon);
-    try {
-      History history = table.history;
-      if (history != null) {
-        scan.nextVersions(table, history, (recent, older) -> write(recent, older, records));
-      } else {
-        Page page = scan.next(table, Page.MAX_ROWS);
-        for (int i = 0; i < page.size(); i++) {
-          write(page.row(i), Row.NONE, records);
-        }
-      }
-      return !scan.isFinished();
-    } finally {
-      tables.endRead(ticket);
-    }
-  }
-
-  private void write(long recent, long history, RecordWriter records) {
-    boolean isNew = recent != Row.NONE && Row.version(recent) >= firstNewVersion;
-    if (!isNew && history == Row.NONE) {
-      return;
-    }
-    records.begin(isNew ? recent : history);
-    if (isNew) {
-      records.add(firstToSee(Row.version(recent)), recent);
-    }
-    for (long row = history; row != Row.NONE; row = History.older(row)) {
-      // An epoch that falls between two kept versions saw a tombstone, which has been collected.
-      records.addDeletion(firstToSee(History.until(row)));
-      records.add(firstToSee(Row.version(row)), row);
-    }
-    records.end();
-  }
-
-  private long firstToSee(long version) {
-    return stamps.get(History.rank(pins, version)).epoch();
   }
 }

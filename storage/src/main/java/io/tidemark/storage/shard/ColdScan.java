@@ -63,13 +63,13 @@ final class ColdScan {
   }
 
   private @Nullable Input readMemory(boolean mayBlock) {
-    if (scan.isFinished()) {
+    if (scan.isFinished() || stack == epoch.archive) {
       return null;
     }
     long ticket = tables.beginRead(epoch, mayBlock);
     try {
       Table table = tables.find(id);
-      if (table == null || tables.stack != stack) {
+      if (table == null || tables.stack != stack || epoch.archive != null) {
         stackChanged = true;
         return null;
       }

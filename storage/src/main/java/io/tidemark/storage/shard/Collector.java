@@ -48,7 +48,7 @@ final class Collector {
 
   /** Replaces each map that is mostly waste with a copy. Readers pause only for the swap. */
   boolean repack() {
-    List<Epoch> pins = chain.pins();
+    List<Epoch> pins = chain.unarchivedPins();
     boolean shrunk = false;
     for (Table table : tables.all()) {
       if (table.rows.isSparse()) {
@@ -68,7 +68,7 @@ final class Collector {
   private @Nullable Epoch keepOrDiscard(Epoch epoch, Horizon target, @Nullable Epoch newestPin) {
     if (target.keeps(epoch)) {
       epoch.pinned = true;
-      return epoch;
+      return epoch.archive == null ? epoch : newestPin;
     }
     chain.discard(epoch);
     return newestPin;
@@ -114,8 +114,8 @@ final class Collector {
             history.addCopy(slot, key, tables.undo.entry(position), position, newestPin));
   }
 
-  private void dropUnseenHistories() {
-    List<Epoch> pins = chain.pins();
+  void dropUnseenHistories() {
+    List<Epoch> pins = chain.unarchivedPins();
     for (Table table : tables.all()) {
       if (table.history != null && !table.history.isSeenBy(pins)) {
         tables.replaceHistory(table, null);

@@ -1,7 +1,9 @@
 package io.tidemark.storage.shard;
 
+import io.tidemark.storage.segment.Stack;
 import io.tidemark.types.Stamp;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One state in a copy's chain. It sees the versions of rows that are below its mark, which is where
@@ -24,6 +26,12 @@ public final class Epoch {
 
   /** Set before the horizon passes it, from when on some of its rows are in the histories. */
   volatile boolean pinned;
+
+  /**
+   * The one segment that holds all of this pin, once memory has stopped keeping versions for it. It
+   * is set while readers are excluded, and the copy's stack holds it until the epoch is gone.
+   */
+  @Nullable Stack archive;
 
   /** Where the node's log holds this epoch's delta. It belongs to whoever writes that log. */
   public long logPosition = NOT_LOGGED;

@@ -11,6 +11,7 @@ import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,12 +52,20 @@ class EpochReader implements ShardReader {
           }
           return;
         }
-        probes = probes != null && probes.isFor(table.rows) ? probes : new Probes(table.rows, keys);
-        int from = next;
-        next = probes.prepare(from);
-        misses = read(table, probes, from, next, values);
+        if (epoch.archive != null) {
+          for (misses = IntStream.builder(); next < keys.size; next++) {
+            misses.add(next);
+            values.addWritten(0);
+          }
+        } else {
+          probes =
+              probes != null && probes.isFor(table.rows) ? probes : new Probes(table.rows, keys);
+          int from = next;
+          next = probes.prepare(from);
+          misses = read(table, probes, from, next, values);
+        }
         if (misses != null) {
-          stack = tables.stack.retain();
+          stack = retainStack();
         }
       } finally {
         tables.endRead(ticket);
@@ -97,7 +106,7 @@ class EpochReader implements ShardReader {
           copy(scan.next(table, limit - (keys.size - first)), keys, values);
           continue;
         }
-        stack = tables.stack.retain();
+        stack = retainStack();
       } finally {
         tables.endRead(ticket);
       }
@@ -116,7 +125,11 @@ class EpochReader implements ShardReader {
   }
 
   private boolean needsDisk(Table table) {
-    return table.isPartial || (epoch.pinned && tables.isSpilled());
+    return table.isPartial || (epoch.pinned && (tables.isSpilled() || epoch.archive != null));
+  }
+
+  private Stack retainStack() {
+    return Objects.requireNonNullElse(epoch.archive, tables.stack).retain();
   }
 
   /** Appends a value for each key, and returns the keys whose values the segments must set. */

@@ -16,11 +16,12 @@ import org.jspecify.annotations.Nullable;
 /** One copy of a shard. Safe from any thread. */
 public final class ShardState {
   public final Spiller spiller;
+  public final Archives archives;
 
   final Tables tables;
   final Chain chain;
   private final OpenEpoch open;
-  private final Collector collector;
+  final Collector collector;
   private volatile Size size = Size.NONE;
   private long collections;
   private boolean frozen;
@@ -36,6 +37,7 @@ public final class ShardState {
     open = new OpenEpoch(tables);
     collector = new Collector(tables, chain);
     spiller = new Spiller(this, budget);
+    archives = new Archives(this);
   }
 
   public Epoch head() {
@@ -162,7 +164,7 @@ public final class ShardState {
   public Checkpoint freeze(Checkpoint.Reason reason) {
     synchronized (tables) {
       frozen = true;
-      return new Checkpoint(tables, chain, reason);
+      return new Checkpoint(tables, chain, reason, archives.due());
     }
   }
 

@@ -35,7 +35,7 @@ public final class Spiller {
     if (stack.segments().isEmpty()) {
       return new ShardState(shard, budget);
     }
-    ShardState state = new ShardState(shard, budget, stack.newest().stamps());
+    ShardState state = new ShardState(shard, budget, stack.stamps());
     try {
       state.spiller.restore(stack);
       return state;
@@ -48,9 +48,13 @@ public final class Spiller {
   /**
    * Makes a checkpoint's segment the newest, and returns the new stack, which the caller holds.
    *
+   * @param archive that of the pins which the checkpoint left out, if it did
    * @throws EpochGone if the shard has been closed
    */
-  public Stack install(Checkpoint checkpoint, Segment segment) {
+  public Stack install(Checkpoint checkpoint, Segment segment, @Nullable Segment archive) {
+    if (archive != null) {
+      archive.indexAsArchive();
+    }
     if (checkpoint.spills) {
       segment.index();
     }
@@ -64,12 +68,15 @@ public final class Spiller {
       });
       tables.changesOnDisk = checkpoint.horizon.changes;
       old.release();
+      if (archive != null) {
+        state.archives.add(archive);
+      }
       if (checkpoint.spills) {
         tables.all().forEach(table -> tables.replaceHistory(table, null));
       }
       residency.dropTombstones(checkpoint.horizon.mark);
       state.measure();
-      return next.retain();
+      return tables.stack.retain();
     }
   }
 
@@ -116,6 +123,8 @@ public final class Spiller {
     tables.stack = stack;
     tables.diskMark = state.chain.horizon().mark;
     stack.check(tables.shard);
+    stack.archives().forEach(Segment::indexAsArchive);
+    stack.archives().forEach(state.archives::attach);
     stack
         .newest()
         .parts()
