@@ -44,6 +44,13 @@ public interface Cluster {
     return result;
   }
 
+  /**
+   * Runs some work on this thread, and sends the point reads that it starts together at its end.
+   */
+  default void gatheringReads(Runnable work) {
+    work.run();
+  }
+
   /** Returns how much room ingest leaves for queries at present. */
   Pressure pressure();
 

@@ -58,6 +58,7 @@ public final class ClusterClient implements Cluster {
   private final Confirmer confirmer;
   private final PressureGauge gauge;
   private final ReadRouter reads;
+  private final ReadBatches batches;
   private final Lease lease;
   private final Visibility visibility;
   private final Requester commands;
@@ -75,7 +76,8 @@ public final class ClusterClient implements Cluster {
     lease = new Lease(platform, coordinators, feed);
     confirmer = new Confirmer(platform, loop, coordinators, feed, lease);
     gauge = new PressureGauge(platform.clock());
-    reads = new ReadRouter(platform, feed, gauge);
+    reads = new ReadRouter(platform, feed, lease, gauge);
+    batches = new ReadBatches(platform, feed, lease, gauge, reads);
 
     visibility = new Visibility(platform.clock(), loop, feed, confirmer);
     commands = new Requester(platform, Duration.ofMillis(300));
@@ -113,6 +115,11 @@ public final class ClusterClient implements Cluster {
   @Override
   public void confirm(Executor executor, Confirmation callback) {
     confirmer.confirm(executor, callback);
+  }
+
+  @Override
+  public void gatheringReads(Runnable work) {
+    batches.gather(work);
   }
 
   @Override
@@ -209,6 +216,10 @@ public final class ClusterClient implements Cluster {
     return reads;
   }
 
+  ReadBatches batches() {
+    return batches;
+  }
+
   Snapshot.Hold hold(long epoch) {
     return lease.hold(epoch);
   }
@@ -269,7 +280,10 @@ public final class ClusterClient implements Cluster {
 
   private void receive(NodeId coordinator, ToGateway message) {
     switch (message) {
-      case ToGateway.Update update -> feed.accept(update);
+      case ToGateway.Update update -> {
+        feed.accept(update);
+        confirmer.spare(coordinator);
+      }
       case ToGateway.Confirmed answer -> confirmer.receive(coordinator, answer);
       case ToGateway.Settled(RequestId id, Outcome outcome) ->
           loop.execute(() -> {
@@ -284,6 +298,7 @@ public final class ClusterClient implements Cluster {
   private void receive(ShardResponse response) {
     switch (response) {
       case ShardResponse.Answer answer -> reads.receive(answer);
+      case ShardResponse.Answers answers -> batches.receive(answers);
       case ShardResponse.Miss miss -> reads.receive(miss);
       case ShardResponse.Written written -> loop.execute(() -> acknowledge(written));
     }
@@ -315,6 +330,7 @@ public final class ClusterClient implements Cluster {
 
   private void tick() {
     confirmer.tick();
+    batches.tick();
     reads.tick();
     commands.tick();
     writes.tick();

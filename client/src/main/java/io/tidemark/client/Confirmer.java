@@ -1,5 +1,7 @@
 package io.tidemark.client;
 
+import static java.util.function.Predicate.not;
+
 import io.tidemark.client.Cluster.Confirmation;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
@@ -28,10 +30,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Confirmer {
   /** While queries keep arriving during rounds, rounds start no more often than this. */
-  private static final long BUSY_PERIOD_NANOS = Duration.ofNanos(700_000).toNanos();
+  private static final long BUSY_PERIOD_NANOS = Duration.ofNanos(250_000).toNanos();
+
+  /** A round that has taken twice the usual time and this much more is put to all coordinators. */
+  private static final long HEDGE_NANOS = Duration.ofNanos(400_000).toNanos();
 
   private static final long ASK_ALL_NANOS = Duration.ofMillis(15).toNanos();
   private static final long GIVE_UP_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long BUSY_ROUNDS_PER_EPOCH = 50;
   private static final long NOT_ASKED = -1;
 
   private final Network network;
@@ -49,6 +55,8 @@ final class Confirmer {
   private List<NodeId> quickest;
   private boolean scheduled;
   private long rounds;
+  private long roundsAtAnnouncement;
+  private long usualNanos;
 
   /** Queries that share their rounds. */
   private static final class Group {
@@ -65,11 +73,14 @@ final class Confirmer {
     final ToCoordinator.Confirm request;
     final @Nullable EpochSnapshot told;
     final long startedNanos;
+    final List<NodeId> asked;
     final List<NodeId> answered = new ArrayList<>();
     long askedNanos;
     long highestEpoch;
+    boolean hedged;
 
-    Round(ToCoordinator.Confirm request, @Nullable EpochSnapshot told, long startedNanos) {
+    Round(ToCoordinator.Confirm request, @Nullable EpochSnapshot told, long startedNanos, List<NodeId> asked) {
+      this.asked = asked;
       this.request = request;
       this.told = told;
       this.startedNanos = startedNanos;
@@ -88,19 +99,35 @@ final class Confirmer {
     this.quickest = coordinators;
     // Answers to an earlier process of this node must not pass for answers to this one.
     this.rounds = platform.newRandom().nextLong();
+    this.roundsAtAnnouncement = rounds;
   }
 
   void confirm(Executor executor, Confirmation callback) {
+    Round slow;
+    List<NodeId> unasked = List.of();
     synchronized (this) {
       if (arriving == null) {
         arriving = new Group(clock.nanos());
       }
       arriving.callbacks.computeIfAbsent(executor, _ -> new ArrayList<>()).add(callback);
-      if (round != null || scheduled) {
+      slow = round;
+      if (slow == null ? scheduled : !isToBeHedged(slow)) {
         return;
       }
+      if (slow != null) {
+        slow.hedged = true;
+        unasked = coordinators.stream().filter(not(slow.asked::contains)).toList();
+      }
     }
-    startRound();
+    if (slow == null) {
+      startRound();
+    } else {
+      ask(unasked, slow);
+    }
+  }
+
+  private boolean isToBeHedged(Round current) {
+    return !current.hedged && clock.nanos() - current.startedNanos > 2 * usualNanos + HEDGE_NANOS;
   }
 
   void receive(NodeId coordinator, ToGateway.Confirmed answer) {
@@ -109,7 +136,7 @@ final class Confirmer {
     }
     List<Group> served = new ArrayList<>();
     EpochSnapshot told;
-    long pauseNanos;
+    boolean startsNext;
     synchronized (this) {
       Round current = round;
       if (current == null
@@ -123,7 +150,9 @@ final class Confirmer {
         return;
       }
       round = null;
-      quickest = current.answered;
+      quickest = current.hedged || quickest.size() > majority ? current.answered : quickest;
+      long tookNanos = clock.nanos() - current.startedNanos;
+      usualNanos += (Math.min(tookNanos, 2 * usualNanos + HEDGE_NANOS) - usualNanos) / 16;
       lease.confirming(0);
       told = current.told;
       for (Group group : groups) {
@@ -137,17 +166,37 @@ final class Confirmer {
       boolean learned =
           !groups.isEmpty()
               && feed.knowledge(feed.newest()).epoch() > current.request.knowledge().epoch();
-      pauseNanos = learned ? 0 : current.startedNanos + BUSY_PERIOD_NANOS - clock.nanos();
+      long pauseNanos = learned ? 0 : BUSY_PERIOD_NANOS - tookNanos;
       scheduled = arriving != null || !groups.isEmpty();
       if (!groups.isEmpty() && !learned) {
         quickest = coordinators;
       }
-      if (scheduled) {
-        loop.schedule(Duration.ofNanos(Math.max(0, pauseNanos)), this::startRound);
+      startsNext = scheduled && pauseNanos <= 0;
+      if (scheduled && !startsNext) {
+        loop.schedule(Duration.ofNanos(pauseNanos), this::startRound);
       }
     }
     if (told != null) {
       served.forEach(group -> serve(group, told));
+    }
+    if (startsNext) {
+      startRound();
+    }
+  }
+
+  /**
+   * Hears that the leader has announced an epoch. If this gateway is busy, its next round tries to
+   * do without the leader, which has all commits to see to.
+   */
+  synchronized void spare(NodeId leader) {
+    boolean busy = rounds - roundsAtAnnouncement >= BUSY_ROUNDS_PER_EPOCH;
+    roundsAtAnnouncement = rounds;
+    if (busy && quickest.contains(leader) && !leader.equals(network.self())) {
+      List<NodeId> others =
+          coordinators.stream()
+              .filter(node -> !node.equals(leader) && !network.isUnreachable(node, Channel.COORDINATOR))
+              .toList();
+      quickest = others.size() >= majority ? others : quickest;
     }
   }
 
@@ -163,6 +212,7 @@ final class Confirmer {
       groups.removeAll(expired);
       if (round != null && now - round.askedNanos > ASK_ALL_NANOS) {
         round.askedNanos = now;
+        round.hedged = true;
         repeated = groups.isEmpty() ? null : round;
         round = repeated;
         lease.confirming(repeated == null ? 0 : repeated.request.knowledge().epoch());
@@ -200,7 +250,6 @@ final class Confirmer {
 
   private void startRound() {
     Round started;
-    List<NodeId> asked;
     synchronized (this) {
       scheduled = false;
       if (round != null || (arriving == null && groups.isEmpty())) {
@@ -213,13 +262,13 @@ final class Confirmer {
       EpochSnapshot newest = feed.newest();
       started =
           new Round(
-              new ToCoordinator.Confirm(++rounds, feed.knowledge(newest)), newest, clock.nanos());
+              new ToCoordinator.Confirm(++rounds, feed.knowledge(newest)), newest, clock.nanos(), quickest);
       round = started;
-      asked = quickest;
+      
       lease.confirming(started.request.knowledge().epoch());
     }
     lease.renewIfOverdue();
-    ask(asked, started);
+    ask(started.asked, started);
   }
 
   private void ask(List<NodeId> nodes, Round asking) {

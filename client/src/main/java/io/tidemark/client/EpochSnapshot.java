@@ -114,11 +114,9 @@ final class EpochSnapshot implements Snapshot {
 
   @Override
   public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
-    // Another copy may be asked long after the epoch would otherwise have been given up.
-    Hold hold = hold();
-    CompletableFuture<byte[]> result = client.reads().read(stamp, shard, request, bulk);
-    var _ = result.whenComplete((_, _) -> hold.close());
-    return result;
+    return bulk
+        ? client.reads().read(stamp, shard, request, true)
+        : client.batches().read(stamp, shard, request);
   }
 
   @Override
@@ -126,7 +124,7 @@ final class EpochSnapshot implements Snapshot {
     Asked asked = new Asked(shard, ByteBuffer.wrap(request));
     CompletableFuture<byte[]> answer = shared.get(asked);
     if (answer == null || answer.isCompletedExceptionally()) {
-      answer = read(shard, request, false);
+      answer = client.reads().read(stamp, shard, request, false);
       if (shared.size() < MAX_SHARED_READS) {
         shared.put(asked, answer);
       }

@@ -1,5 +1,7 @@
 package io.tidemark.client;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
@@ -37,6 +39,7 @@ final class ReadRouter {
   private final Network network;
   private final Clock clock;
   private final EpochFeed feed;
+  private final Lease lease;
   private final PressureGauge gauge;
   private final ScanQueue scans;
   private final AtomicLong ids;
@@ -45,38 +48,59 @@ final class ReadRouter {
   private static final class Pending {
     final ShardRequest.Read read;
     final long startedNanos;
-    final CompletableFuture<byte[]> result = new CompletableFuture<>();
+    final @Nullable NodeId silent;
+    final CompletableFuture<byte[]> result;
     final AtomicInteger attempts = new AtomicInteger();
     volatile long retryNanos;
 
-    Pending(ShardRequest.Read read, long startedNanos) {
+    Pending(ShardRequest.Read read, long startedNanos, @Nullable NodeId silent, CompletableFuture<byte[]> result) {
+      this.silent = silent;
+      this.result = result;
       this.read = read;
       this.startedNanos = startedNanos;
       this.retryNanos = startedNanos + POINT_PATIENCE_NANOS;
     }
   }
 
-  ReadRouter(Platform platform, EpochFeed feed, PressureGauge gauge) {
+  ReadRouter(Platform platform, EpochFeed feed, Lease lease, PressureGauge gauge) {
     this.network = platform.network();
     this.clock = platform.clock();
     this.feed = feed;
+    this.lease = lease;
     this.gauge = gauge;
     this.scans = new ScanQueue(feed::placement);
     this.ids = new AtomicLong(platform.newRandom().nextLong());
   }
 
   CompletableFuture<byte[]> read(Stamp stamp, int shard, byte[] request, boolean bulk) {
-    return bulk
-        ? scans.add(() -> start(stamp, shard, request, true))
-        : start(stamp, shard, request, false);
+    Supplier<CompletableFuture<byte[]>> read =
+        () -> start(stamp, shard, request, bulk, null, new CompletableFuture<>());
+    return holding(stamp, bulk ? () -> scans.add(read) : read);
   }
 
-  private CompletableFuture<byte[]> start(Stamp stamp, int shard, byte[] request, boolean bulk) {
+  /**
+   * Takes over a point read that its batch has left unanswered.
+   *
+   * @param silent a worker to try last
+   */
+  void retry(Stamp stamp, int shard, byte[] request, @Nullable NodeId silent, CompletableFuture<byte[]> result) {
+    var _ = holding(stamp, () -> start(stamp, shard, request, false, silent, result));
+  }
+
+  /** Another copy may be asked long after the epoch would otherwise have been given up. */
+  private CompletableFuture<byte[]> holding(Stamp stamp, Supplier<CompletableFuture<byte[]>> read) {
+    Snapshot.Hold hold = lease.hold(stamp.epoch());
+    CompletableFuture<byte[]> result = read.get();
+    var _ = result.whenComplete((_, _) -> hold.close());
+    return result;
+  }
+
+  private CompletableFuture<byte[]> start(Stamp stamp, int shard, byte[] request, boolean bulk, @Nullable NodeId silent, CompletableFuture<byte[]> result) {
     boolean behind = bulk && gauge.pressure() != Pressure.NONE;
     Pending read =
         new Pending(
             new ShardRequest.Read(ids.incrementAndGet(), stamp, shard, bulk, behind, request),
-            clock.nanos());
+            clock.nanos(), silent, result);
     pending.put(read.read.id(), read);
     askNext(read);
     return read.result;
@@ -148,6 +172,9 @@ final class ReadRouter {
     int local = read.read.bulk() ? -1 : inSync.indexOf(network.self());
     Collections.rotate(
         inSync, local >= 0 ? -local : -inSync.indexOf(shard.leader()) - (read.read.bulk() ? 0 : 1));
+    if (read.silent != null && copies.remove(read.silent)) {
+      copies.add(read.silent);
+    }
     return copies;
   }
 }

@@ -25,7 +25,7 @@ import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.admission.Turns;
 import io.tidemark.gateway.auth.Security;
 import io.tidemark.gateway.planning.PlanCache;
-import io.tidemark.gateway.session.ConfirmationBatches;
+import io.tidemark.gateway.session.Rounds;
 import io.tidemark.gateway.session.Services;
 import io.tidemark.gateway.wire.Connection;
 import io.tidemark.gateway.wire.Registry;
@@ -99,7 +99,7 @@ public final class Gateway implements AutoCloseable {
           loop,
           new Services(
               cluster,
-              new ConfirmationBatches(cluster, loop, turns),
+              new Rounds(cluster, loop, turns),
               new PlanCache(background),
               admission,
               turns,

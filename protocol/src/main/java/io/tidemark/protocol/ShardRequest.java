@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import java.util.List;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.Stamp;
 
@@ -13,6 +14,10 @@ public sealed interface ShardRequest {
    * @param behind whether the gateway sees ingest trailing its sources
    */
   record Read(long id, Stamp stamp, int shard, boolean bulk, boolean behind, byte[] request)
+      implements ShardRequest {}
+
+  /** Point reads at one epoch: a shard and a request for each. */
+  record Reads(long id, Stamp stamp, List<Integer> shards, List<byte[]> requests)
       implements ShardRequest {}
 
   /** A transaction's writes, for the leader of the shard that holds users' tables. */

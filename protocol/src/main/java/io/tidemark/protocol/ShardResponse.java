@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import java.util.List;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 
 /** Workers' answers to a {@link ShardRequest}. */
@@ -11,6 +12,12 @@ public sealed interface ShardResponse {
    * @param strained whether the worker gets more point reads than its budget allows
    */
   record Answer(long id, Outcome outcome, boolean strained) implements ShardResponse {}
+
+  /**
+   * The results of {@link ShardRequest.Reads}, in order. One that is empty or lacking could not be
+   * had at once, and must be asked for alone.
+   */
+  record Answers(long id, List<byte[]> answers, boolean strained) implements ShardResponse {}
 
   /**
    * This copy cannot answer at that epoch. Another may.

@@ -1,5 +1,8 @@
 package io.tidemark.worker;
 
+import io.tidemark.types.Stamp;
+import java.util.ArrayList;
+import java.util.List;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
@@ -31,6 +34,8 @@ final class ReadServer {
 
   /** These threads mostly wait, and a disk serves several reads at once. */
   private static final int DISK_READERS = 8;
+
+  private static final int MAX_BATCH_BYTES = 1 << 20;
 
   private final Network network;
   private final Clock clock;
@@ -68,6 +73,31 @@ final class ReadServer {
     budget.spend(startNanos, clock.nanos());
   }
 
+  /** Answers the reads of a batch that succeed from memory. */
+  void receive(NodeId gateway, ShardRequest.Reads reads) {
+    List<byte[]> answers = new ArrayList<>();
+    long nanos = clock.nanos();
+    for (int i = 0, bytes = 0; i < reads.shards().size() && bytes < MAX_BATCH_BYTES; i++) {
+      answers.add(answerAtOnce(reads.stamp(), reads.shards().get(i), reads.requests().get(i)));
+      bytes += answers.getLast().length;
+      long startNanos = nanos;
+      nanos = clock.nanos();
+      budget.spend(startNanos, nanos);
+    }
+    respond(gateway, new ShardResponse.Answers(reads.id(), answers, budget.isOverdrawn(nanos)));
+    budget.spend(nanos, clock.nanos());
+  }
+
+  private byte[] answerAtOnce(Stamp stamp, int shard, byte[] request) {
+    try {
+      return run(stamp, shard, request, ShardReader::inMemory) instanceof Outcome.Done(var answer)
+          ? answer
+          : new byte[0];
+    } catch (NotInMemory e) {
+      return new byte[0];
+    }
+  }
+
   private ReadQueue queue(int threads, IntFunction<Loop> loops) {
     return new ReadQueue(clock, IntStream.range(0, threads).mapToObj(loops).toList());
   }
@@ -94,30 +124,30 @@ final class ReadServer {
 
   private ShardResponse answer(
       ShardRequest.Read read, UnaryOperator<ShardReader> manner, boolean strained) {
-    Outcome outcome = run(read, manner);
+    Outcome outcome = run(read.stamp(), read.shard(), read.request(), manner);
     return outcome == null
         ? new ShardResponse.Miss(read.id(), worker.isCollected(read.stamp().epoch()))
         : new ShardResponse.Answer(read.id(), outcome, strained);
   }
 
   /** Returns null if this copy cannot answer. */
-  private @Nullable Outcome run(ShardRequest.Read read, UnaryOperator<ShardReader> manner) {
+  private @Nullable Outcome run(Stamp stamp, int shard, byte[] request, UnaryOperator<ShardReader> manner) {
     try {
-      ShardReader shard = worker.snapshot(read.shard(), read.stamp());
-      if (shard != null) {
-        return new Outcome.Done(requests.read(read.request(), manner.apply(shard)));
+      ShardReader reader = worker.snapshot(shard, stamp);
+      if (reader != null) {
+        return new Outcome.Done(requests.read(request, manner.apply(reader)));
       }
     } catch (SqlException e) {
       return Outcome.Failed.of(e);
     } catch (EpochGone e) {
-      LOG.debug("A read of shard {} at {} came too late", read.shard(), read.stamp());
+      LOG.debug("A read of shard {} at {} came too late", shard, stamp);
     } catch (StorageFailure e) {
       worker.reportFailure(e);
     } catch (NotInMemory e) {
       throw e;
     } catch (RuntimeException e) {
       // A read changes nothing, so a bug in one need not stop the node.
-      LOG.error("A read of shard {} failed", read.shard(), e);
+      LOG.error("A read of shard {} failed", shard, e);
       return new Outcome.Failed(SqlState.INTERNAL_ERROR, e.toString());
     }
     return null;

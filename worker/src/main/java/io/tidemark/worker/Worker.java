@@ -170,6 +170,7 @@ public final class Worker {
         (from, request) -> {
           switch (request) {
             case ShardRequest.Read read -> reads.receive(from, read);
+            case ShardRequest.Reads batch -> reads.receive(from, batch);
             case ShardRequest.Write write ->
                 control.execute(() -> inGeneration(current -> current.receive(from, write)));
           }

@@ -11,12 +11,13 @@ import org.jspecify.annotations.Nullable;
  * it was asked for, so Parse and Execute, or a whole pipeline of queries, wait only once.
  */
 public final class Confirmations {
-  private final ConfirmationBatches batches;
+  private final Rounds rounds;
   private final Waiter waiter;
   private @Nullable CompletableFuture<Snapshot> covering;
+  private long askedNanos;
 
-  Confirmations(ConfirmationBatches batches, Waiter waiter) {
-    this.batches = batches;
+  Confirmations(Rounds rounds, Waiter waiter) {
+    this.rounds = rounds;
     this.waiter = waiter;
   }
 
@@ -32,7 +33,8 @@ public final class Confirmations {
     Request request = new Request();
     covering = request;
     waiter.expect(request);
-    batches.confirm(request);
+    askedNanos = rounds.pace().count(askedNanos);
+    rounds.confirm(request);
     return request;
   }
 

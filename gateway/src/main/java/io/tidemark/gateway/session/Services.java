@@ -18,7 +18,7 @@ import java.util.function.Function;
  */
 public record Services(
     Cluster cluster,
-    ConfirmationBatches confirmations,
+    Rounds rounds,
     PlanCache plans,
     Admission admission,
     Turns turns,

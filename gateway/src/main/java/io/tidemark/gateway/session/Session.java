@@ -48,8 +48,7 @@ public final class Session implements AutoCloseable {
     this.user = user;
     this.services = services;
     this.waiter = waiter;
-    confirmations = new Confirmations(services.confirmations(), waiter);
-    services.confirmations().sessionOpened();
+    confirmations = new Confirmations(services.rounds(), waiter);
     changes = new Changes(services);
     variables = new Variables(settings);
     statements = new PreparedStatements(services.capacity());
@@ -189,6 +188,5 @@ public final class Session implements AutoCloseable {
     rollBack();
     textDone();
     statements.close();
-    services.confirmations().sessionClosed();
   }
 }

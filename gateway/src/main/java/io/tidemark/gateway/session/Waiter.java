@@ -18,11 +18,13 @@ public final class Waiter {
   public static final CompletableFuture<?> NOW = CompletableFuture.completedFuture(true);
 
   private final EventLoop loop;
+  private final Rounds rounds;
   private final Runnable resume;
   private @Nullable CompletableFuture<?> awaited;
 
-  public Waiter(EventLoop loop, Runnable resume) {
+  public Waiter(EventLoop loop, Rounds rounds, Runnable resume) {
     this.loop = loop;
+    this.rounds = rounds;
     this.resume = resume;
   }
 
@@ -73,7 +75,7 @@ public final class Waiter {
       // The loop polls its sockets before scheduled tasks, but not between plain ones.
       loop.schedule(() -> arrived(future), 0, TimeUnit.NANOSECONDS);
     } else {
-      future.whenComplete((_, _) -> loop.execute(() -> arrived(future)));
+      future.whenComplete((_, _) -> rounds.execute(() -> arrived(future)));
     }
   }
 
@@ -83,7 +85,7 @@ public final class Waiter {
     // The same future may be awaited again before the turn of an abandoned wait has come.
     CompletableFuture<?> turn = new CompletableFuture<>();
     awaited = turn;
-    future.whenCompleteAsync((_, _) -> turns.execute(() -> arrived(turn)), loop);
+    future.whenCompleteAsync((_, _) -> turns.execute(() -> arrived(turn)), rounds);
   }
 
   public void yieldToOthers() {

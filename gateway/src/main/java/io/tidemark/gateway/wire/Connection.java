@@ -58,9 +58,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.services = services;
     this.registry = registry;
-    out = new Outbox(channel);
+    out = new Outbox(channel, services.rounds());
     memory = services.capacity().newAccount();
-    waiter = new Waiter(channel.eventLoop(), this::drive);
+    waiter = new Waiter(channel.eventLoop(), services.rounds(),  this::drive);
     login = new Login(channel, in, out, services.cluster(), waiter, security);
   }
 
@@ -135,7 +135,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       }
     } catch (Fatal fatal) {
       refuse(fatal.error());
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       refuse(Waiter.forClient(e));
     } finally {
       driving = false;

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.gateway.session.Rounds;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -29,6 +30,7 @@ final class Outbox {
   private static final ThreadLocal<BytesVector> SCRATCH = ThreadLocal.withInitial(BytesVector::new);
 
   private final Channel channel;
+  private final Rounds rounds;
   private ByteBuf out = Unpooled.EMPTY_BUFFER;
 
   /** Where the last whole message ends. An error may interrupt the one after it. */
@@ -36,8 +38,9 @@ final class Outbox {
 
   private boolean flushWanted;
 
-  Outbox(Channel channel) {
+  Outbox(Channel channel, Rounds rounds) {
     this.channel = channel;
+    this.rounds = rounds;
   }
 
   /**
@@ -56,18 +59,24 @@ final class Outbox {
 
   void flushIfWanted() {
     if (flushWanted) {
-      flush();
+      write();
+      rounds.flush(channel);
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
   void flush() {
+    write();
+    channel.flush();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+  private void write() {
     flushWanted = false;
     if (complete > 0) {
       ByteBuf messages = out.writerIndex(complete);
       out = Unpooled.EMPTY_BUFFER;
       complete = 0;
-      channel.writeAndFlush(messages, channel.voidPromise());
+      channel.write(messages, channel.voidPromise());
     }
   }
 

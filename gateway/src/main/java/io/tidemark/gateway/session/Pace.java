@@ -1,0 +1,49 @@
+package io.tidemark.gateway.session;
+
+/**
+ * Decides whether an event loop reads its sockets as input arrives, or once in each period. The
+ * latter pays when queries are many, and their clients are not waiting to send the next.
+ */
+final class Pace {
+  private static final long PERIOD_NANOS = 1_000_000;
+
+  /** Below 2,000 queries a second, a period would gather too few to be worth the delay. */
+  private static final long CROWD_GAP_NANOS = 500_000;
+
+  /** A client that asks again this soon would ask more often if it were answered sooner. */
+  private static final long EAGER_NANOS = 4 * PERIOD_NANOS;
+
+  private static final int QUERIES_PER_ESTIMATE = 256;
+
+  private long roundNanos;
+  private long countedSinceNanos;
+  private int queries;
+  private int eagerQueries;
+  private boolean paced;
+
+  Pace(long nowNanos) {
+    roundNanos = nowNanos;
+    countedSinceNanos = nowNanos;
+  }
+
+  /** Counts a query. It takes what it returned for the session's last one. */
+  long count(long previousNanos) {
+    queries++;
+    eagerQueries += roundNanos - previousNanos < EAGER_NANOS ? 1 : 0;
+    return roundNanos;
+  }
+
+  /** Returns when the loop should read its sockets again, having just done so. */
+  long endOfRound(long nowNanos) {
+    roundNanos = nowNanos;
+    long elapsedNanos = nowNanos - countedSinceNanos;
+    if (queries >= QUERIES_PER_ESTIMATE || elapsedNanos > QUERIES_PER_ESTIMATE * CROWD_GAP_NANOS) {
+      paced = elapsedNanos < queries * CROWD_GAP_NANOS && 2 * eagerQueries < queries;
+      queries = 0;
+      eagerQueries = 0;
+      countedSinceNanos = nowNanos;
+    }
+    // All loops keep the same beat, so that they can share confirmations too.
+    return paced ? nowNanos + PERIOD_NANOS - Math.floorMod(nowNanos, PERIOD_NANOS) : nowNanos;
+  }
+}
