@@ -39,6 +39,13 @@ public final class Count extends Accumulator {
   }
 
   @Override
+  public void skip(StateReader in) {
+    for (int i = 0; i < in.count; i++) {
+      in.skipNumber(i);
+    }
+  }
+
+  @Override
   public void measure(StateWriter out) {
     out.needNumbers(1);
   }

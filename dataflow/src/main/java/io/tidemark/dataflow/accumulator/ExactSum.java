@@ -170,6 +170,21 @@ final class ExactSum extends Accumulator {
   }
 
   @Override
+  public void skip(StateReader in) {
+    for (int i = 0; i < in.count; i++) {
+      long code = in.unsigned(i);
+      if (code == WIDE) {
+        widen(in.groups[i]).merge(in, i);
+      } else if ((scaled || retractable) && code != EMPTY) {
+        in.skipNumber(i);
+        if (scaled && retractable) {
+          in.skipNumber(i);
+        }
+      }
+    }
+  }
+
+  @Override
   public void measure(StateWriter out) {
     out.needNumbers(1 + (scaled ? 1 : 0) + (retractable ? 1 : 0));
     wideSums.forEach((group, wide) -> wide.measure(out, group));

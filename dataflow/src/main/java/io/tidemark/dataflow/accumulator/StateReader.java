@@ -57,6 +57,10 @@ public final class StateReader {
     return Varint.unzigzag(unsigned(cursor));
   }
 
+  void skipNumber(int cursor) {
+    positions[cursor] += Varint.length(data, positions[cursor]);
+  }
+
   /** Passes over some bytes and returns where in {@link #data} they start. */
   int skip(int cursor, int length) {
     int at = positions[cursor];

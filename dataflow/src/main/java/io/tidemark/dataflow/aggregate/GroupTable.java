@@ -15,6 +15,7 @@ import java.util.List;
 public final class GroupTable {
   private final Groups groups;
   private final KeyCodec keyCodec;
+  private final boolean keyless;
   private final KeyTable table = new KeyTable();
   private final BytesVector rowKeys = new BytesVector();
   private final BytesVector states = new BytesVector();
@@ -24,6 +25,7 @@ public final class GroupTable {
   public GroupTable(AggregateSpec spec) {
     groups = new Groups(spec);
     keyCodec = KeyCodec.of(spec.keyTypes());
+    keyless = spec.keyTypes().isEmpty();
   }
 
   public int size() {
@@ -93,6 +95,12 @@ public final class GroupTable {
   }
 
   private int[] groupsOf(Batch rows) {
+    if (keyless && combining && rows.size() > 0) {
+      addEmptyKey();
+      rowGroups = Scratch.atLeast(rowGroups, rows.size());
+      Arrays.fill(rowGroups, 0, rows.size(), 0);
+      return rowGroups;
+    }
     rowKeys.clear();
     keyCodec.encode(rows, rowKeys);
     return groupsOf(rowKeys);

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * which they were asked for, so that the result does not depend on which copy was fastest.
  */
 public final class ShardScan implements RowSource {
-  private static final int MAX_IN_FLIGHT = 12;
+  private static final int MAX_IN_FLIGHT = 32;
 
   /** Fewer pages are asked for if they are large, since a slow client makes them wait here. */
   private static final int BYTES_IN_FLIGHT = 1 << 20;
