@@ -7,6 +7,7 @@ import io.tidemark.bench.largestate.LargeStateCommand;
 import io.tidemark.bench.marrowgate.MarrowgateCommand;
 import io.tidemark.bench.nexmark.NexmarkCommand;
 import io.tidemark.bench.overload.OverloadCommand;
+import io.tidemark.bench.queries.QueriesCommand;
 import io.tidemark.bench.reading.SourcesCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Command;
       FailoverCommand.class,
       OverloadCommand.class,
       LargeStateCommand.class,
+      QueriesCommand.class,
       BackofficeCommand.class,
       NexmarkCommand.class,
       FlinkCommand.class,

@@ -79,7 +79,11 @@ final class Confirmer {
     long highestEpoch;
     boolean hedged;
 
-    Round(ToCoordinator.Confirm request, @Nullable EpochSnapshot told, long startedNanos, List<NodeId> asked) {
+    Round(
+        ToCoordinator.Confirm request,
+        @Nullable EpochSnapshot told,
+        long startedNanos,
+        List<NodeId> asked) {
       this.asked = asked;
       this.request = request;
       this.told = told;
@@ -194,7 +198,8 @@ final class Confirmer {
     if (busy && quickest.contains(leader) && !leader.equals(network.self())) {
       List<NodeId> others =
           coordinators.stream()
-              .filter(node -> !node.equals(leader) && !network.isUnreachable(node, Channel.COORDINATOR))
+              .filter(
+                  node -> !node.equals(leader) && !network.isUnreachable(node, Channel.COORDINATOR))
               .toList();
       quickest = others.size() >= majority ? others : quickest;
     }
@@ -262,9 +267,12 @@ final class Confirmer {
       EpochSnapshot newest = feed.newest();
       started =
           new Round(
-              new ToCoordinator.Confirm(++rounds, feed.knowledge(newest)), newest, clock.nanos(), quickest);
+              new ToCoordinator.Confirm(++rounds, feed.knowledge(newest)),
+              newest,
+              clock.nanos(),
+              quickest);
       round = started;
-      
+
       lease.confirming(started.request.knowledge().epoch());
     }
     lease.renewIfOverdue();

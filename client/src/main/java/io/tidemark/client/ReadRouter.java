@@ -1,7 +1,5 @@
 package io.tidemark.client;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
@@ -22,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets a read answered by some copy of its shard. Copies answer at exactly the epoch or not at all,
@@ -53,7 +53,11 @@ final class ReadRouter {
     final AtomicInteger attempts = new AtomicInteger();
     volatile long retryNanos;
 
-    Pending(ShardRequest.Read read, long startedNanos, @Nullable NodeId silent, CompletableFuture<byte[]> result) {
+    Pending(
+        ShardRequest.Read read,
+        long startedNanos,
+        @Nullable NodeId silent,
+        CompletableFuture<byte[]> result) {
       this.silent = silent;
       this.result = result;
       this.read = read;
@@ -83,7 +87,12 @@ final class ReadRouter {
    *
    * @param silent a worker to try last
    */
-  void retry(Stamp stamp, int shard, byte[] request, @Nullable NodeId silent, CompletableFuture<byte[]> result) {
+  void retry(
+      Stamp stamp,
+      int shard,
+      byte[] request,
+      @Nullable NodeId silent,
+      CompletableFuture<byte[]> result) {
     var _ = holding(stamp, () -> start(stamp, shard, request, false, silent, result));
   }
 
@@ -95,12 +104,20 @@ final class ReadRouter {
     return result;
   }
 
-  private CompletableFuture<byte[]> start(Stamp stamp, int shard, byte[] request, boolean bulk, @Nullable NodeId silent, CompletableFuture<byte[]> result) {
+  private CompletableFuture<byte[]> start(
+      Stamp stamp,
+      int shard,
+      byte[] request,
+      boolean bulk,
+      @Nullable NodeId silent,
+      CompletableFuture<byte[]> result) {
     boolean behind = bulk && gauge.pressure() != Pressure.NONE;
     Pending read =
         new Pending(
             new ShardRequest.Read(ids.incrementAndGet(), stamp, shard, bulk, behind, request),
-            clock.nanos(), silent, result);
+            clock.nanos(),
+            silent,
+            result);
     pending.put(read.read.id(), read);
     askNext(read);
     return read.result;

@@ -1,8 +1,8 @@
 package io.tidemark.protocol;
 
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.Stamp;
+import java.util.List;
 
 /** Messages from gateways to workers. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

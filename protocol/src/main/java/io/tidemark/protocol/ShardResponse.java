@@ -1,7 +1,7 @@
 package io.tidemark.protocol;
 
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 
 /** Workers' answers to a {@link ShardRequest}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

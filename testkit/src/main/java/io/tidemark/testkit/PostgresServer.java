@@ -31,6 +31,11 @@ public final class PostgresServer implements AutoCloseable {
 
   /** Starts a server in a folder of its own, which closing removes. */
   public static PostgresServer start() throws IOException {
+    return start("");
+  }
+
+  /** Starts a server with further options, such as {@code -c name=value}. */
+  public static PostgresServer start(String options) throws IOException {
     PostgresServer server = new PostgresServer(Files.createTempDirectory("tidemark-postgres-"));
     if (ROOT) {
       Commands.run("chown", UNPRIVILEGED_USER, server.dir.toString()).checkedOutput();
@@ -44,10 +49,16 @@ public final class PostgresServer implements AutoCloseable {
         "--no-sync");
     Runtime.getRuntime().addShutdownHook(server.stopAtExit);
     String settings =
-        "-p %d -h 127.0.0.1 -k '' -c timezone=UTC -c fsync=off -c work_mem=64MB -c jit=off"
-            .formatted(server.port);
+        "-p %d -h 127.0.0.1 -k '' -c timezone=UTC -c fsync=off -c work_mem=64MB -c jit=off %s"
+            .formatted(server.port, options);
     server.run("pg_ctl", "start", "--wait", "--log=server.log", "--options=" + settings);
     return server;
+  }
+
+  /** Keeps all later connections on these CPUs, as taskset lists them. */
+  public void confineTo(String cpus) throws IOException {
+    String pid = Files.readAllLines(dir.resolve("postmaster.pid")).getFirst();
+    Commands.run("taskset", "--cpu-list", "--pid", cpus, pid).checkedOutput();
   }
 
   public int port() {

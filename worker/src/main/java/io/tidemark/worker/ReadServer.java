@@ -1,8 +1,5 @@
 package io.tidemark.worker;
 
-import io.tidemark.types.Stamp;
-import java.util.ArrayList;
-import java.util.List;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
@@ -19,6 +16,9 @@ import io.tidemark.storage.StorageFailure;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.Stamp;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -131,7 +131,8 @@ final class ReadServer {
   }
 
   /** Returns null if this copy cannot answer. */
-  private @Nullable Outcome run(Stamp stamp, int shard, byte[] request, UnaryOperator<ShardReader> manner) {
+  private @Nullable Outcome run(
+      Stamp stamp, int shard, byte[] request, UnaryOperator<ShardReader> manner) {
     try {
       ShardReader reader = worker.snapshot(shard, stamp);
       if (reader != null) {

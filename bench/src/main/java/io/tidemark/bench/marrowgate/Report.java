@@ -1,12 +1,19 @@
 package io.tidemark.bench.marrowgate;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.summarizingLong;
+
 import io.tidemark.bench.load.Query;
 import io.tidemark.bench.load.QueryResults;
 import io.tidemark.bench.watch.Freshness;
+import io.tidemark.bench.watch.Sighting;
 import io.tidemark.bench.watch.Usage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.HdrHistogram.Histogram;
@@ -166,10 +173,26 @@ final class Report {
   }
 
   private String describeAudits() {
+    long warmEpoch =
+        outcome.sightings().stream()
+            .filter(sighting -> sighting.seenMillis() <= first.millis())
+            .mapToLong(Sighting::epoch)
+            .max()
+            .orElse(0);
+    Map<Boolean, LongSummaryStatistics> millis =
+        outcome.audits().stream()
+            .collect(
+                partitioningBy(
+                    audit -> audit.epoch() >= warmEpoch,
+                    summarizingLong(audit -> audit.took().toMillis())));
+    LongSummaryStatistics measured = requireNonNull(millis.get(true));
     return format(
-        "%d ran, the slowest in %d ms; %d audits or offset polls failed",
-        outcome.audits().size(),
-        outcome.audits().stream().mapToLong(audit -> audit.took().toMillis()).max().orElse(0),
+        "%d ran, in %.0f ms on average and the slowest in %d ms (%d ms in the warm-up);"
+            + " %d audits or offset polls failed",
+        measured.getCount(),
+        measured.getAverage(),
+        Math.max(0, measured.getMax()),
+        Math.max(0, requireNonNull(millis.get(false)).getMax()),
         outcome.failures().size());
   }
 

@@ -25,7 +25,10 @@ public record Usage(double cpuSeconds, long memoryBytes, long writtenBytes, long
     for (long pid : pids) {
       Optional<Duration> cpu = ProcessHandle.of(pid).flatMap(p -> p.info().totalCpuDuration());
       cpuSeconds += cpu.orElse(Duration.ZERO).toMillis() / 1e3;
-      memoryBytes += 1024 * Long.parseLong(procField(pid, "status", "RssAnon").orElse("0"));
+      // ZGC keeps the heap in shared memory.
+      for (String kind : List.of("RssAnon", "RssShmem")) {
+        memoryBytes += 1024 * Long.parseLong(procField(pid, "status", kind).orElse("0"));
+      }
       writtenBytes += Long.parseLong(procField(pid, "io", "write_bytes").orElse("0"));
     }
     long diskBytes = folders.stream().mapToLong(Usage::sizeOf).sum();

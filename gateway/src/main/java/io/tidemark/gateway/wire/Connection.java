@@ -60,7 +60,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     this.registry = registry;
     out = new Outbox(channel, services.rounds());
     memory = services.capacity().newAccount();
-    waiter = new Waiter(channel.eventLoop(), services.rounds(),  this::drive);
+    waiter = new Waiter(channel.eventLoop(), services.rounds(), this::drive);
     login = new Login(channel, in, out, services.cluster(), waiter, security);
   }
 

@@ -1,12 +1,12 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.gateway.session.Rounds;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.gateway.format.BinaryFormat;
 import io.tidemark.gateway.session.Prepared;
+import io.tidemark.gateway.session.Rounds;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
