@@ -34,12 +34,14 @@ final class EpochSnapshot implements Snapshot {
   private final Stamp stamp;
   private final int shardCount;
   private final long heardNanos;
+  private final @Nullable ShardReader[] readers;
 
   EpochSnapshot(ClusterClient client, EpochFeed.Heard heard, int shardCount) {
     this.client = client;
     this.heard = heard;
     this.stamp = heard.epoch().stamp();
     this.shardCount = shardCount;
+    this.readers = new ShardReader[shardCount];
     this.heardNanos = client.clock().nanos();
   }
 
@@ -109,7 +111,13 @@ final class EpochSnapshot implements Snapshot {
 
   @Override
   public @Nullable ShardReader local(int shard) {
-    return client.localShards().snapshot(shard, stamp);
+    // A race only makes a second reader.
+    ShardReader reader = readers[shard];
+    if (reader == null) {
+      reader = client.localShards().snapshot(shard, stamp);
+      readers[shard] = reader;
+    }
+    return reader;
   }
 
   @Override

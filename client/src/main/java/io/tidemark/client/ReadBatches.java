@@ -36,7 +36,11 @@ final class ReadBatches {
   private final PressureGauge gauge;
   private final ReadRouter router;
   private final AtomicLong ids;
+
+  @SuppressWarnings(
+      "ThreadLocalUsage") // It is empty between calls, and one process may simulate many nodes.
   private final ThreadLocal<@Nullable Map<NodeId, Batch>> gathering = new ThreadLocal<>();
+
   private final Map<Long, Batch> pending = new ConcurrentHashMap<>();
 
   /** Workers that have let a batch wait, and when that was noticed. */
@@ -130,7 +134,7 @@ final class ReadBatches {
   void tick() {
     long now = clock.nanos();
     shunned.values().removeIf(sinceNanos -> now - sinceNanos > SHUN_NANOS);
-    for (Batch batch : pending.values()) {
+    for (Batch batch : List.copyOf(pending.values())) {
       if (now - batch.startedNanos > PATIENCE_NANOS && pending.remove(batch.reads.id(), batch)) {
         shunned.put(batch.worker, now);
         batch.finish(List.of(), batch.worker);

@@ -15,6 +15,9 @@ final class Pace {
 
   private static final int QUERIES_PER_ESTIMATE = 256;
 
+  /** A process's loops keep one beat and so share confirmations. Other processes keep theirs. */
+  private static final long BEAT_NANOS = System.nanoTime();
+
   private long roundNanos;
   private long countedSinceNanos;
   private int queries;
@@ -43,7 +46,9 @@ final class Pace {
       eagerQueries = 0;
       countedSinceNanos = nowNanos;
     }
-    // All loops keep the same beat, so that they can share confirmations too.
-    return paced ? nowNanos + PERIOD_NANOS - Math.floorMod(nowNanos, PERIOD_NANOS) : nowNanos;
+
+    return paced
+        ? nowNanos + PERIOD_NANOS - Math.floorMod(nowNanos - BEAT_NANOS, PERIOD_NANOS)
+        : nowNanos;
   }
 }
