@@ -144,7 +144,8 @@ public final class RaftEngine {
   }
 
   private boolean leaderSeemsDead() {
-    return lastLeader != null && platform.network().isUnreachable(lastLeader, Channel.RAFT);
+    // A follower only answers on its own channel, so it is the other that finds the port closed.
+    return lastLeader != null && platform.network().isUnreachable(lastLeader, Channel.COORDINATOR);
   }
 
   private boolean hasRole(RaftRole role, int term) {

@@ -8,8 +8,8 @@ import java.time.Duration;
  * and none while those catch up. If those stay behind, freshness is lost anyway, and builds go on.
  */
 final class BuildPacing {
-  /** Half of what a backlog may take, so that a failure during a build finds the tables fresh. */
-  private static final long TARGET_NANOS = Duration.ofMillis(200).toNanos();
+  /** Less than a backlog may take, so that a failure during a build finds the tables fresh. */
+  private static final long TARGET_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final long BEHIND_MILLIS = 600;
   private static final long LONGEST_YIELD_NANOS = Duration.ofSeconds(10).toNanos();
@@ -41,7 +41,7 @@ final class BuildPacing {
     }
     if (live == Live.LEVEL) {
       behindSinceNanos = nowNanos;
-      events = LEAST_EVENTS;
+      events = Math.max(LEAST_EVENTS, events / 2);
     }
     boolean lasting = nowNanos - behindSinceNanos > LONGEST_YIELD_NANOS || millis > HOPELESS_MILLIS;
     live = lasting ? Live.OVERLOADED : Live.CATCHING_UP;
@@ -66,11 +66,12 @@ final class BuildPacing {
             .max()
             .orElse(0);
     // Steps start from the epoch's own budget, or each epoch in flight would repeat the same one.
-    events =
-        Math.clamp(
-            tookNanos > TARGET_NANOS ? budget * 3L / 4 : budget * 3L / 2,
-            LEAST_EVENTS,
-            MOST_EVENTS);
+    if (budget > 0) {
+      int next = tookNanos > TARGET_NANOS ? Math.min(events, budget * 3 / 4) : Math.max(events, budget * 3 / 2);
+      events = Math.clamp(next, LEAST_EVENTS, MOST_EVENTS);
+    } else if (plan.loads().isEmpty()) {
+      events = LEAST_EVENTS;
+    }
 
     // Under overload every epoch is as long as a backlog's may be, with or without a load.
     long limitNanos = (live == Live.OVERLOADED ? 2 : 1) * backlogTargetNanos;

@@ -25,7 +25,7 @@ public final class Pacing {
   private static final double SHORT_DISK_SHARE = 0.1;
 
   private final BuildPacing builds = new BuildPacing();
-  private int eventsPerLane = 50_000;
+  private int eventsPerLane = 100_000;
   private boolean deepBacklog;
   private boolean wasSlow;
   private OptionalLong sealedNanos = OptionalLong.empty();
