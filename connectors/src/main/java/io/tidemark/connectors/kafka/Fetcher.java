@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
@@ -39,6 +40,9 @@ final class Fetcher implements AutoCloseable {
 
   private static final int MIN_SHARE_BYTES = 32 << 10;
   private static final int MAX_SHARE_BYTES = 1 << 20;
+
+  /** After a recovery all readers fetch at once, and the first epoch needs something from each. */
+  private static final int FIRST_SHARE_BYTES = 128 << 10;
 
   // The broker waits for this much or this long, so that one fetch carries many batches.
   private static final int MIN_FETCH_BYTES = 256 << 10;
@@ -160,7 +164,9 @@ final class Fetcher implements AutoCloseable {
               layout.id(),
               partition.fetchOffset(),
               FetchRequest.INVALID_LOG_START_OFFSET,
-              share,
+              partition.backlog().oldestMillis() == Backlog.UNKNOWN
+                  ? Math.min(share, FIRST_SHARE_BYTES)
+                  : share,
               Optional.empty(),
               partition.lastFetchedEpoch()));
     }

@@ -67,7 +67,10 @@ final class BuildPacing {
             .orElse(0);
     // Steps start from the epoch's own budget, or each epoch in flight would repeat the same one.
     if (budget > 0) {
-      int next = tookNanos > TARGET_NANOS ? Math.min(events, budget * 3 / 4) : Math.max(events, budget * 3 / 2);
+      int next =
+          tookNanos > TARGET_NANOS
+              ? Math.min(events, budget * 3 / 4)
+              : Math.max(events, budget * 3 / 2);
       events = Math.clamp(next, LEAST_EVENTS, MOST_EVENTS);
     } else if (plan.loads().isEmpty()) {
       events = LEAST_EVENTS;

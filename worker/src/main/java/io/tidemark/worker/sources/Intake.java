@@ -1,6 +1,7 @@
 package io.tidemark.worker.sources;
 
 import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
@@ -9,6 +10,7 @@ import io.tidemark.protocol.EpochResult;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -61,9 +63,24 @@ public final class Intake {
     int batch = Math.min(BATCH_EVENTS, budget);
     int events = 0;
     for (SourceIntake source : sources.values()) {
-      events += source.pollLive(batch, dataflow);
+      SourceIntake oldest = oldestBeside(source);
+      int read = oldest.pollLive(batch, dataflow);
+      events += read == 0 && !oldest.equals(source) ? source.pollLive(batch, dataflow) : read;
     }
     return events;
+  }
+
+  /**
+   * Sources that are cut at one horizon give their turns to the one that is furthest behind, since
+   * their views are only as fresh as that one.
+   */
+  private SourceIntake oldestBeside(SourceIntake source) {
+    return source.horizonMillis() == SourceReader.UNLIMITED
+        ? source
+        : sources.values().stream()
+            .filter(other -> other.horizonMillis() == source.horizonMillis())
+            .min(Comparator.comparingLong(SourceIntake::oldestUnreadMillis))
+            .orElseThrow();
   }
 
   /**

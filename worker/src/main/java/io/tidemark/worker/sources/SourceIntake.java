@@ -140,6 +140,10 @@ final class SourceIntake implements AutoCloseable {
     return events;
   }
 
+  long horizonMillis() {
+    return horizonMillis;
+  }
+
   long oldestUnreadMillis() {
     return live.oldestUnreadMillis();
   }
