@@ -72,7 +72,7 @@ final class SystemRows {
               work.activity().step(),
               work.activity().shard(),
               work.activity().operator(),
-              joined(work.waitingFor()),
+              joined(work.waitingFor().nodes()),
               Math.round(100 * worker.busy()),
               worker.weight(),
               joined(work.hotShards().keySet())));

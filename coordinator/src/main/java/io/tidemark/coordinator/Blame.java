@@ -2,6 +2,7 @@ package io.tidemark.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.types.NodeId;
 import java.util.List;
 import java.util.Map;
@@ -21,23 +22,26 @@ final class Blame {
    * @param stragglers the nodes that have not reported, each with those that it waits for
    * @param nodes how many nodes the commit needs
    */
-  static Optional<NodeId> culprit(SortedMap<NodeId, List<NodeId>> stragglers, int nodes) {
+  static Optional<NodeId> culprit(SortedMap<NodeId, Wait> stragglers, int nodes) {
     List<NodeId> busy =
         stragglers.keySet().stream()
-            .filter(node -> requireNonNull(stragglers.get(node)).isEmpty())
+            .filter(node -> requireNonNull(stragglers.get(node)).nodes().isEmpty())
             .toList();
     if (!busy.isEmpty()) {
       return 2 * busy.size() <= nodes ? Optional.of(busy.getFirst()) : Optional.empty();
     }
-    // Everyone who is late waits for someone else, so messages are being lost.
+    // Everyone who is late waits for someone else, so messages are being lost. Those who are
+    // further on only wait because of the first.
+    int first = stragglers.values().stream().mapToInt(Wait::step).min().orElse(0);
+    SortedMap<NodeId, Wait> stuck = new TreeMap<>(stragglers);
+    stuck.values().removeIf(wait -> wait.step() > first);
     SortedMap<NodeId, Long> complaints =
-        stragglers.values().stream()
-            .flatMap(List::stream)
+        stuck.values().stream().flatMap(wait -> wait.nodes().stream())
             .collect(
                 Collectors.groupingBy(Function.identity(), TreeMap::new, Collectors.counting()));
     // A node that hears from none of several others is more likely the one that is cut off.
-    stragglers.forEach(
-        (node, awaited) -> complaints.merge(node, awaited.size() > 1 ? 2L : 0L, Long::sum));
+    stuck.forEach(
+        (node, awaited) -> complaints.merge(node, awaited.nodes().size() > 1 ? 2L : 0L, Long::sum));
     return complaints.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
   }
 }

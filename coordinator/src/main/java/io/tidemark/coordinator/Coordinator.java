@@ -2,6 +2,7 @@ package io.tidemark.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.runtime.Packed;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.consensus.ReplicatedLogs;
@@ -141,12 +142,16 @@ public final class Coordinator {
   private void receive(NodeId from, ToCoordinator message) {
     switch (message) {
       case WorkerStatus status -> {
-        workers.accept(from, status);
-        // While commits wait, no further notice would tell a copy that it is behind.
-        if (leader != null
-            && (status.placementVersion() < state.placement().version()
-                || leader.obstacle() != null)) {
-          inform(from);
+        accept(from, status, true);
+        step();
+      }
+      case ToCoordinator.Gathered(Packed statuses) -> {
+        for (ToCoordinator.Signed signed : statuses.unpack(ToCoordinator.Signed[].class)) {
+          if (signed.status() instanceof WorkerStatus status) {
+            accept(signed.worker(), status, false);
+          } else {
+            receive(signed.worker(), signed.status());
+          }
         }
         step();
       }
@@ -155,6 +160,13 @@ public final class Coordinator {
       case ToCoordinator.CoordinatorStatus status -> reporter.accept(from, status);
       case ToCoordinator.Submit(RequestId id, Command command) -> submit(from, id, command);
       case ToCoordinator.Confirm confirm -> witness.answer(from, confirm);
+    }
+  }
+
+  private void accept(NodeId worker, WorkerStatus status, boolean direct) {
+    workers.accept(worker, status, direct);
+    if (leader != null) {
+      leader.herald().heard(worker, status);
     }
   }
 
@@ -193,14 +205,6 @@ public final class Coordinator {
     }
   }
 
-  private void inform(NodeId worker) {
-    network.send(
-        worker,
-        Channel.WORKER,
-        new ToWorker.Assign(state.placements().since(workers.status(worker).placementVersion())));
-    network.send(worker, Channel.WORKER, state.history().notice(state.placement().generation()));
-  }
-
   private void update(GatewayStatus gateway, Announcement announcement) {
     ToGateway.Update update = announcement.updateFor(gateway.knowledge());
     if (update != null) {
@@ -209,6 +213,7 @@ public final class Coordinator {
   }
 
   private void announce() {
+ workers.setTempo(state.placement().grid().tempo());
     if (log != null && log.isCaughtUp()) {
       witness.announce(Announcement.of(state));
     }
@@ -229,10 +234,9 @@ public final class Coordinator {
       Placement placement = state.placement();
       if (placement.version() != before.version()) {
         leader.placed(placement.generation() != before.generation());
-        workers.up().forEach(Coordinator.this::inform);
+        leader.herald().placed(before);
       } else if (record instanceof LogRecord.Commit) {
-        ToWorker notice = state.history().notice(placement.generation());
-        workers.up().forEach(worker -> network.send(worker, Channel.WORKER, notice));
+leader.herald().committed();
       } else if (record instanceof LogRecord.StopSource stop) {
         LOG.error(
             "Source {} has stopped: {}",

@@ -2,6 +2,8 @@ package io.tidemark.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.coordinator.placement.CopyIndex;
+import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.epochs.BuildMeter;
@@ -44,8 +46,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   static final Duration PIN_LIFETIME = Duration.ofMinutes(12);
 
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
-  private static final long CHECK_NANOS = Duration.ofMillis(50).toNanos();
-  private static final long GROW_NANOS = Duration.ofMillis(300).toNanos();
+
+  /** Copies are admitted and moved on one check in this many. */
+  private static final int CHECKS_PER_GROWTH = 6;
 
   /**
    * A handover restarts the copying of shards, so it waits for the cluster to have been calm for
@@ -60,6 +63,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final Workers workers;
   private final Gateways gateways;
   private final Supervisor supervisor;
+ private final Broadcast broadcast;
+ private final Herald herald;
   private final SourceWatch watch;
   private final BuildMeter meter;
   private final Pacing pacing = new Pacing();
@@ -93,11 +98,13 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     this.workers = workers;
     this.gateways = gateways;
     supervisor = new Supervisor(clock, workers, formation, state.placement());
-    watch = new SourceWatch(clock, connectors);
+    broadcast = new Broadcast(platform.network(), state, workers);
+ herald = new Herald(platform, state, workers, broadcast);
+ watch = new SourceWatch(clock, connectors);
     meter = new BuildMeter(state, watch);
     author = platform.newRandom().nextLong();
     startedNanos = clock.nanos();
-    checkedNanos = startedNanos - CHECK_NANOS;
+    checkedNanos = startedNanos - checkNanos();
     grownNanos = startedNanos;
     placedNanos = startedNanos;
     proposed = state.history().latest().stamp();
@@ -106,7 +113,11 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     watch.follow(state.history().newestCatalog());
   }
 
-  SourceWatch watch() {
+  Herald herald() {
+ return herald;
+ }
+
+ SourceWatch watch() {
     return watch;
   }
 
@@ -123,8 +134,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   @Nullable String obstacle() {
     Placement placement = state.placement();
     if (driver != null
-        && placement.shards().stream()
-            .anyMatch(shard -> shard.inSync().size() < placement.minCopies())) {
+        && copies().lacksCopies()) {
       return "commits wait until every shard has %d copies in sync"
           .formatted(placement.minCopies());
     }
@@ -137,17 +147,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     if (isPlacing()) {
       return;
     }
-    if (clock.nanos() - checkedNanos >= CHECK_NANOS) {
+    if (clock.nanos() - checkedNanos >= checkNanos()) {
       checkedNanos = clock.nanos();
-      workers
-          .late()
-          .forEach(node ->
-              platform
-                  .network()
-                  .send(
-                      node,
-                      Channel.WORKER,
-                      state.history().notice(state.placement().generation())));
+herald.check();
       supervise();
       expirePins();
     }
@@ -176,7 +178,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     if (newGeneration) {
       generationNanos = placedNanos;
       patience.generationStarted();
-      driver = new EpochDriver(platform, state, workers, watch, pacing, this);
+      driver = new EpochDriver(platform, state, workers, broadcast, watch, pacing, this);
     }
   }
 
@@ -193,7 +195,12 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   }
 
   @Override
-  public void append(LogRecord record) {
+ public CopyIndex copies() {
+ return supervisor.index(state.placement());
+ }
+
+ @Override
+ public void append(LogRecord record) {
     log.append(Codec.encode(record));
   }
 
@@ -202,7 +209,11 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     watch.close();
   }
 
-  private boolean isPlacing() {
+  private long checkNanos() {
+ return state.placement().grid().tempo().check().toNanos();
+ }
+
+ private boolean isPlacing() {
     return state.placement().version() < proposedPlacement;
   }
 
@@ -216,7 +227,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     } else if (driver.overdueNanos() > patience.forMessagesNanos() && breakStall(driver)) {
       patience.ranOut();
     } else {
-      boolean grow = clock.nanos() - grownNanos > GROW_NANOS;
+      boolean grow = clock.nanos() - grownNanos > CHECKS_PER_GROWTH * checkNanos();
       grownNanos = grow ? clock.nanos() : grownNanos;
       Placement adjusted = supervisor.adjust(placement, proposed.epoch(), grow);
       if (adjusted != null) {
@@ -232,14 +243,17 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       LOG.warn("No epochs commit: {}", obstacle);
     }
     loggedObstacle = obstacle;
+ if (obstacle != null && state.placement().version() > 0) {
+   // While commits wait, no further notice would tell a copy that it is behind.
+   herald.committed();
+ }
   }
 
   private boolean breakStall(EpochDriver stalled) {
-    Placement placement = state.placement();
-    SortedMap<NodeId, List<NodeId>> stragglers = stalled.stragglers();
-    Optional<NodeId> culprit = Blame.culprit(stragglers, Supervisor.inSyncNodes(placement).size());
+    SortedMap<NodeId, Wait> stragglers = stalled.stragglers();
+    Optional<NodeId> culprit = Blame.culprit(stragglers, copies().inSyncNodes().size());
     // Work that is merely slow gets longer, since a rollback would only start it again.
-    boolean atWork = stragglers.values().stream().anyMatch(List::isEmpty);
+    boolean atWork = stragglers.values().stream().anyMatch(wait -> wait.nodes().isEmpty());
     if (stragglers.isEmpty()
         || (atWork && stalled.overdueNanos() < patience.forWorkNanos())
         || (culprit.isEmpty() && stalled.overdueNanos() < 5 * patience.forMessagesNanos())) {
@@ -266,7 +280,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
           "Starting generation {} after epoch {} on {}, because {}",
           next.generation(),
           proposed.epoch(),
-          next.memberNodes(),
+          next.grid().isDirect() ? next.memberNodes() : next.members().size() + " workers",
           reason);
       propose(next);
     }

@@ -15,6 +15,7 @@ import java.util.TreeMap;
  * @param members the processes that lead shards and read sources in this generation
  * @param addresses where each worker listens
  * @param minCopies how many copies of each shard a commit needs
+ * @param grid changes only with the generation
  */
 public record Placement(
     long version,
@@ -24,11 +25,11 @@ public record Placement(
     List<Member> members,
     SortedMap<NodeId, String> addresses,
     int minCopies,
-    List<ShardPlacement> shards) {
+    List<ShardPlacement> shards, Grid grid) {
   /** Before the cluster is first formed. */
   public static final Placement NONE =
       new Placement(
-          0, 0, Stamp.ORIGIN, Lineage.NONE, List.of(), Collections.emptySortedMap(), 1, List.of());
+          0, 0, Stamp.ORIGIN, Lineage.NONE, List.of(), Collections.emptySortedMap(), 1, List.of(), Grid.DIRECT);
 
   /**
    * One life of a worker.

@@ -28,6 +28,7 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
    * What differs.
    *
    * @param lineage null if it follows from the earlier one and the base
+   * @param grid null if it is the same
    */
   record Difference(
       long generation,
@@ -38,7 +39,7 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
       List<NodeId> formerMembers,
       SortedMap<NodeId, String> addresses,
       List<NodeId> forgotten,
-      SortedMap<Integer, ShardPlacement> shards) {}
+      SortedMap<Integer, ShardPlacement> shards, @Nullable Grid grid) {}
 
   public static PlacementChange between(Placement old, Placement next) {
     Set<Member> oldMembers = new HashSet<>(old.members());
@@ -64,8 +65,7 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
             next.addressesSince(old),
             old.addresses().keySet().stream()
                 .filter(node -> !next.addresses().containsKey(node))
-                .toList(),
-            shards);
+                .toList(), shards, next.grid().equals(old.grid()) ? null : next.grid());
     return new PlacementChange(
         old.version(),
         next.version(),
@@ -112,8 +112,7 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
             difference.lineage, lineageAfter(old, difference.generation, difference.base)),
         List.copyOf(members.values()),
         addresses,
-        difference.minCopies,
-        shards);
+        difference.minCopies, shards, Objects.requireNonNullElse(difference.grid, old.grid()));
   }
 
   private static Lineage lineageAfter(Placement old, long generation, Stamp base) {

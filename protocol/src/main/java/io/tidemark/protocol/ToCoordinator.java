@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.tidemark.runtime.Packed;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -46,6 +47,25 @@ public sealed interface ToCoordinator {
    */
   record Strain(double busy, double memoryPressure, double freeDiskShare) {}
 
+  /** The latest statuses of a group, as an array of {@link Signed}, from its relay. */
+  record Gathered(Packed statuses) implements ToCoordinator {}
+
+  /** A status, and whose it is. */
+  record Signed(NodeId worker, ToCoordinator status) {}
+
+  /**
+   * The nodes whose messages a worker lacks.
+   *
+   * @param step how far into the epoch those belong
+   */
+  record Wait(int step, List<NodeId> nodes) {
+    public static final Wait NONE = new Wait(0, List.of());
+
+    public static Wait forDeltas(List<NodeId> leaders) {
+      return new Wait(Integer.MAX_VALUE, leaders);
+    }
+  }
+
   /** What holds each byte on a worker, sent every few seconds. */
   record StorageStatus(List<Bytes> bytes) implements ToCoordinator {}
 
@@ -75,18 +95,16 @@ public sealed interface ToCoordinator {
   record Work(
       long generation,
       long opened,
-      List<EpochResult> results,
-      List<NodeId> waitingFor,
+      List<EpochResult> results, Wait waitingFor,
       SortedMap<RelationId, Long> oldestUnreadMillis,
       boolean writesWaiting,
       SortedMap<Integer, Integer> hotShards,
       Activity activity) {
-    public static Work idle(long generation, List<NodeId> waitingFor) {
+    public static Work idle(long generation, List<NodeId> awaitedLeaders) {
       return new Work(
           generation,
           0,
-          List.of(),
-          waitingFor,
+          List.of(), Wait.forDeltas(awaitedLeaders),
           Collections.emptySortedMap(),
           false,
           Collections.emptySortedMap(),

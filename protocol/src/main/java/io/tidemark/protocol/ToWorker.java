@@ -1,14 +1,32 @@
 package io.tidemark.protocol;
 
+import io.tidemark.types.NodeId;
+import io.tidemark.runtime.Packed;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.List;
 import java.util.SortedSet;
 
-/** Messages from the leading coordinator to workers. */
+/** Messages from the leading coordinator to workers, and those that relay them and the reports. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface ToWorker {
+  /** Asks a worker to hand a message on to these, which may include itself. */
+  record Relay(List<NodeId> workers, Packed message) implements ToWorker {}
+
+  /** The leader's message, from a relay. */
+  record Relayed(Packed message) implements ToWorker {}
+
+  /**
+   * A worker's status, for its relay to pass on.
+   *
+   * @param news whether a commit may be waiting for it
+   */
+  record Report(ToCoordinator status, boolean news) implements ToWorker {}
+
+  /** Asks a worker whose reports are late for one, without a relay. */
+  record Probe() implements ToWorker {}
+
   /** Gives a worker whose code is cold a plan, with its catalog, to warm up on. */
   record Rehearse(EpochPlan plan) implements ToWorker {}
 

@@ -1,5 +1,6 @@
 package io.tidemark.runtime;
 
+import tools.jackson.core.JsonToken;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;
@@ -19,11 +20,13 @@ import tools.jackson.databind.ser.std.ToStringSerializer;
 
 /** What {@link Codec} does differently from Jackson's defaults. */
 final class CodecModule extends SimpleModule {
-  CodecModule() {
+  private static final int SPARSE = 32;
+
+ CodecModule() {
     addSerializer(byte[].class, new Attachments.Writer());
     addDeserializer(byte[].class, new Attachments.Reader());
-    addSerializer(BitSet.class, writer((bits, out) -> out.writeBinary(bits.toByteArray())));
-    addDeserializer(BitSet.class, reader(in -> BitSet.valueOf(in.getBinaryValue())));
+    addSerializer(BitSet.class, writer(CodecModule::writeBits));
+ addDeserializer(BitSet.class, reader(CodecModule::readBits));
     addSerializer(NodeId.class, ToStringSerializer.instance);
     addDeserializer(NodeId.class, reader(in -> new NodeId(in.getString())));
     addKeyDeserializer(NodeId.class, keyReader(NodeId::new));
@@ -32,6 +35,26 @@ final class CodecModule extends SimpleModule {
     addKeyDeserializer(RelationId.class, keyReader(key -> new RelationId(Integer.parseInt(key))));
     // A HashSet of enums would iterate differently in each run of a seeded simulation.
     addAbstractTypeMapping(Set.class, LinkedHashSet.class);
+  }
+
+  /** A few bits of many, such as one worker's shards in a large cluster, go as their numbers. */
+  private static void writeBits(BitSet bits, JsonGenerator out) {
+    if (bits.cardinality() < bits.length() / SPARSE) {
+      out.writeArray(bits.stream().toArray(), 0, bits.cardinality());
+    } else {
+      out.writeBinary(bits.toByteArray());
+    }
+  }
+
+  private static BitSet readBits(JsonParser in) {
+    if (!in.isExpectedStartArrayToken()) {
+      return BitSet.valueOf(in.getBinaryValue());
+    }
+    BitSet bits = new BitSet();
+    while (in.nextToken() != JsonToken.END_ARRAY) {
+      bits.set(in.getIntValue());
+    }
+    return bits;
   }
 
   private static <T> ValueSerializer<T> writer(BiConsumer<T, JsonGenerator> write) {

@@ -2,6 +2,7 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.LongFunction;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -19,13 +20,22 @@ class ClusterSimulationTest {
 
   @Test
   void promisesHoldThroughRandomFaultsAndTheClusterRecovers() {
+    check(SEEDS, Run::of);
+  }
+
+  @Test
+  void theyHoldThroughGroupsToo() {
+    check(Math.ceilDiv(SEEDS, 8), Run::inGroups);
+  }
+
+  private static void check(int seeds, LongFunction<Run.Summary> play) {
     SortedMap<Long, AssertionError> failures = Collections.synchronizedSortedMap(new TreeMap<>());
     List<Run.Summary> runs =
-        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+        LongStream.range(FIRST_SEED, FIRST_SEED + seeds)
             .parallel()
             .mapToObj(seed -> {
               try {
-                return Run.of(seed);
+                return play.apply(seed);
               } catch (AssertionError e) {
                 failures.put(seed, e);
                 return null;
@@ -41,8 +51,7 @@ class ClusterSimulationTest {
       throw failures.firstEntry().getValue();
     }
     System.out.printf(
-        "%d seeds: %d faults, %d epochs read in full, %d inserts confirmed, %d view versions served%n",
-        SEEDS,
+        "%d seeds: %d faults, %d epochs read in full, %d inserts confirmed, %d view versions served%n", seeds,
         runs.stream().mapToInt(run -> run.faults().size()).sum(),
         runs.stream().mapToInt(Run.Summary::epochsChecked).sum(),
         runs.stream().mapToInt(Run.Summary::writesConfirmed).sum(),

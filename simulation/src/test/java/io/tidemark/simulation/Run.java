@@ -34,9 +34,9 @@ final class Run {
       List<String> faults,
       Duration took) {}
 
-  private Run(long seed) {
+  private Run(long seed, SimulatedCluster.Shape shape) {
     simulation = new Simulation(seed);
-    cluster = new SimulatedCluster(simulation, 3 + (int) (seed % 3), bank.logs);
+    cluster = new SimulatedCluster(simulation, shape, bank.logs);
     nemesis = new Nemesis(simulation, bank);
     clients = new Clients(simulation, cluster, bank, referee, nemesis::wasDiskFullLately);
     simulation.afterEveryStep(referee::rule);
@@ -46,7 +46,16 @@ final class Run {
   }
 
   static Summary of(long seed) {
-    Run run = new Run(seed);
+    return of(seed, SimulatedCluster.Shape.small(3 + (int) (seed % 3)));
+  }
+
+  /** Runs a cluster that is just large enough for groups of three or four. */
+  static Summary inGroups(long seed) {
+    return of(seed, new SimulatedCluster.Shape(9 + (int) (seed % 3), 14, 2));
+  }
+
+  private static Summary of(long seed, SimulatedCluster.Shape shape) {
+    Run run = new Run(seed, shape);
     try {
       return run.play();
     } catch (AssertionError | RuntimeException e) {

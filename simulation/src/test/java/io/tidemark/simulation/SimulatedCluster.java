@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import io.tidemark.protocol.Grid;
 import io.tidemark.consensus.ReplicatedLogs;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
@@ -19,13 +20,25 @@ import java.util.stream.IntStream;
 
 /** Nodes of production code in a simulation. The first three coordinate, and all work and serve. */
 final class SimulatedCluster {
-  private static final int SHARDS = 6;
+  
   private static final int COORDINATORS = 3;
 
   private final Simulation simulation;
   private final SortedMap<NodeId, Session> sessions = new TreeMap<>();
 
+  /** How large a cluster is, and from how many workers on it uses groups. */
+  record Shape(int nodes, int shards, int groupedFrom) {
+    static Shape small(int nodes) {
+      return new Shape(nodes, 6, Grid.GROUPED_FROM);
+    }
+  }
+
   SimulatedCluster(Simulation simulation, int nodes, Map<String, EventLog> logs) {
+    this(simulation, Shape.small(nodes), logs);
+  }
+
+  SimulatedCluster(Simulation simulation, Shape shape, Map<String, EventLog> logs) {
+    int nodes = shape.nodes();
     this.simulation = simulation;
     simulation.network().requireIntroductions();
     List<NodeId> names = IntStream.range(0, nodes).mapToObj(i -> new NodeId("n" + i)).toList();
@@ -48,8 +61,7 @@ final class SimulatedCluster {
               "",
               2,
               1 << 28,
-              SHARDS,
-              nodes,
+              shape.shards(), nodes, shape.groupedFrom(),
               null);
       SimulatedNode node =
           simulation.addNode(

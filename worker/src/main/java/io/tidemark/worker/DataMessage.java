@@ -1,9 +1,9 @@
 package io.tidemark.worker;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.tidemark.dataflow.Dataflow;
 import io.tidemark.storage.Delta;
 import io.tidemark.types.Stamp;
+import io.tidemark.worker.exchange.Parcels;
 import java.util.List;
 
 /** What workers send each other within a generation. Anything of another generation is dropped. */
@@ -11,14 +11,31 @@ import java.util.List;
 public sealed interface DataMessage {
   Stamp stamp();
 
+  /** One hop of one stage's output. */
+  record Leg(Stamp stamp, int stage, int hop) {}
+
+  /** A message of the exchange. */
+  sealed interface Exchanged extends DataMessage {
+    Leg leg();
+
+    @Override
+    default Stamp stamp() {
+      return leg().stamp();
+    }
+  }
+
   /**
-   * Output of one stage for the receiver's shards.
+   * Rows for the receiver's shards, or for it to pass on.
    *
-   * @param total 0, or on the sender's last message, which is its barrier, how many it sent. So a
-   *     lost message stalls the epoch and never commits it short.
+   * @param total 0, unless this is also the sender's barrier: then how many messages it sent
    */
-  record Rows(Stamp stamp, int stage, List<Dataflow.Parcel> parcels, int total)
-      implements DataMessage {}
+  record Rows(Leg leg, Parcels parcels, int total) implements Exchanged {}
+
+  /** A sender's barrier, to its teller: how many messages it sent to each receiver. */
+  record Sent(Leg leg, int[] messages) implements Exchanged {}
+
+  /** All senders' barriers, from their teller: how many messages each sent to the receiver. */
+  record Due(Leg leg, int[] messages) implements Exchanged {}
 
   /** Sealed changes, from shards' leader to another copy. */
   record Deltas(Stamp stamp, List<Delta> deltas) implements DataMessage {}

@@ -99,9 +99,9 @@ final class Generation {
       return;
     }
     switch (message) {
-      case DataMessage.Rows rows -> {
+      case DataMessage.Exchanged exchanged -> {
         if (pipeline != null) {
-          pipeline.receive(sender, rows);
+          pipeline.receive(sender, exchanged);
         }
       }
       case DataMessage.Deltas deltas -> {

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Measures what share of their time the lanes spend in tasks, over the last few seconds. */
-final class Utilisation {
+public final class Utilisation {
   private static final double MEMORY_NANOS = 2e9;
 
   private final Clock clock;
@@ -37,7 +37,7 @@ final class Utilisation {
   }
 
   /** Returns a figure between 0 and about 1. One thread at a time may call this. */
-  double sample() {
+  public double sample() {
     long elapsedNanos = clock.nanos() - sampledNanos;
     sampledNanos += elapsedNanos;
     share =

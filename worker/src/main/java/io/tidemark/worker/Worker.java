@@ -2,6 +2,8 @@ package io.tidemark.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.worker.status.StatusReports;
+import io.tidemark.worker.status.Uplink;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.EpochPlan;
@@ -46,26 +48,26 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The worker role: keeps the store open, moves from generation to generation as the commit log
- * says, and tells the coordinators what it holds. Its state belongs to its control loop.
+ * The worker role: keeps the store open, and moves from generation to generation as the commit log
+ * says. Its state belongs to its control loop.
  */
 public final class Worker {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
-  private static final Duration HEARTBEAT = Duration.ofMillis(50);
-  private static final Duration STORAGE_STATUS = Duration.ofSeconds(2);
+  private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration REOPEN_AFTER = Duration.ofSeconds(3);
 
   private static final Duration RETRY_DATAFLOW_AFTER = Duration.ofSeconds(1);
 
   private final Platform platform;
   private final Network network;
-  private final Settings settings;
+  
   private final Connectors connectors;
   private final Supplier<Store> storeOpener;
   private final Loop control;
   private final Loop copyLoop;
   private final List<Lane> lanes;
-  private final Utilisation utilisation;
+  private final Uplink uplink;
+ private final StatusReports reports;
   private final ShardRequests requests = Requests.create();
   private final RandomGenerator random;
   private final RandomGenerator copyRandom;
@@ -77,7 +79,7 @@ public final class Worker {
   private List<ToCoordinator.Holding> durable = List.of();
   private @Nullable String fault;
   private long incarnation;
-  private long sequence;
+  
   private boolean rehearsing;
   private boolean warm;
 
@@ -97,12 +99,14 @@ public final class Worker {
   private Worker(Platform platform, Settings settings, Connectors connectors) {
     this.platform = platform;
     this.network = platform.network();
-    this.settings = settings;
+    
     this.connectors = connectors;
     storeOpener = Stores.opener(platform, settings.storeBytes());
     control = platform.newLoop("worker");
     copyLoop = platform.newLoop("copy");
-    utilisation = new Utilisation(platform.clock());
+    Utilisation utilisation = new Utilisation(platform.clock());
+ uplink = new Uplink(platform, control, settings::coordinators);
+ reports = new StatusReports(platform.clock(), control, uplink, settings, utilisation, this::standing);
     lanes =
         IntStream.range(0, settings.lanes())
             .mapToObj(i ->
@@ -119,8 +123,8 @@ public final class Worker {
     Worker worker = new Worker(platform, settings, connectors);
     worker.listen();
     worker.openStore();
-    worker.control.repeat(HEARTBEAT, worker::tick);
-    worker.copyLoop.repeat(STORAGE_STATUS, worker::sendStorageStatus);
+    worker.control.repeat(TICK, worker::tick);
+    worker.reports.start(worker.copyLoop, () -> worker.store);
     return worker;
   }
 
@@ -151,8 +155,8 @@ public final class Worker {
   }
 
   private void listen() {
-    ReadServer reads = new ReadServer(platform, requests, this, settings.lanes());
-    network.listen(Channel.WORKER, ToWorker.class, control, (_, message) -> receive(message));
+    ReadServer reads = new ReadServer(platform, requests, this, lanes.size());
+    network.listen(Channel.WORKER, ToWorker.class, control, this::receive);
     network.listen(
         Channel.DATA,
         DataMessage.class,
@@ -189,8 +193,15 @@ public final class Worker {
     }
   }
 
-  private void receive(ToWorker message) {
-    switch (message) {
+  private void receive(NodeId from, ToWorker message) { switch (message) {
+ case ToWorker.Relay request -> uplink.relay(request);
+ case ToWorker.Relayed relayed -> receive(from, uplink.open(from, relayed));
+ case ToWorker.Report report -> uplink.gather(from, report);
+ case ToWorker.Probe _ -> {
+   uplink.bypassRelay();
+   reports.changed();
+ }
+
       case ToWorker.Assign(var changes) -> place(PlacementChange.apply(placement, changes));
       case ToWorker.Rehearse(EpochPlan plan) -> rehearse(plan);
       case ToWorker.Barrier barrier -> {
@@ -232,7 +243,7 @@ public final class Worker {
             open,
             lanes,
             new Tenure(control, this::fail, this::abandonGeneration),
-            this::sendStatus);
+            reports::changed);
     Generation entering =
         new Generation(context, next, requests, new Transfers(context, copyLoop, copyRandom));
     leaveGeneration(
@@ -285,62 +296,15 @@ public final class Worker {
         copies.tick();
       }
     });
-    sendStatus();
-  }
+}
 
-  private void sendStatus() {
-    if (store == null && fault == null) {
-      return;
-    }
+  private StatusReports.@Nullable Standing standing() { if (store == null && fault == null) { return null; }
     Generation current = generation;
     Copies copies = current == null ? null : current.copies();
     if (copies != null) {
       durable = copies.durable();
     }
-    ToCoordinator status =
-        new ToCoordinator.WorkerStatus(
-            incarnation,
-            ++sequence,
-            settings.address(),
-            settings.machine(),
-            settings.zone(),
-            fault,
-            strain(),
-            !warm,
-            placement.version(),
-            durable,
-            current == null ? ToCoordinator.Work.idle(0, List.of()) : current.work());
-    tell(status);
-  }
-
-  private ToCoordinator.Strain strain() {
-    Store open = store;
-    Usage usage = open == null ? null : open.usage();
-    return new ToCoordinator.Strain(
-        utilisation.sample(),
-        usage == null ? 0 : usage.pressure(),
-        usage == null ? 1 : usage.freeDiskShare());
-  }
-
-  /** Visits every table, so it runs beside the control loop. */
-  private void sendStorageStatus() {
-    Store open = store;
-    if (open != null) {
-      tell(
-          new ToCoordinator.StorageStatus(
-              open.holdings().stream()
-                  .map(held ->
-                      new ToCoordinator.Bytes(
-                          held.relation(),
-                          held.purpose().name().toLowerCase(Locale.ROOT).replace('_', ' '),
-                          held.memoryBytes(),
-                          held.diskBytes()))
-                  .toList()));
-    }
-  }
-
-  private void tell(ToCoordinator status) {
-    settings.coordinators().forEach(node -> network.send(node, Channel.COORDINATOR, status));
+    return new StatusReports.Standing(incarnation, store, fault, !warm, placement, durable, current == null ? ToCoordinator.Work.idle(0, List.of()) : current.work());
   }
 
   private void abandonGeneration(RuntimeException cause) {
@@ -378,7 +342,7 @@ public final class Worker {
             shard -> requireNonNull(opened.shard(shard)).head());
     store = opened;
     LOG.info("The worker is in service with {} copies of shards", opened.shards().cardinality());
-    sendStatus();
+    reports.changed();
   }
 
   /**
@@ -398,7 +362,7 @@ public final class Worker {
           failed.close();
           control.schedule(REOPEN_AFTER, this::openStore);
         }));
-    sendStatus();
+    reports.changed();
   }
 
   private void noteFault(RuntimeException cause) {

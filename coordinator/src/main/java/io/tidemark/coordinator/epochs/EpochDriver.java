@@ -1,5 +1,13 @@
 package io.tidemark.coordinator.epochs;
 
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.Set;
+import io.tidemark.protocol.ToCoordinator.Wait;
+import io.tidemark.protocol.Tempo;
+import io.tidemark.coordinator.placement.CopyIndex;
+import io.tidemark.coordinator.Broadcast;
 import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.LogRecord;
@@ -31,16 +39,19 @@ import java.util.function.Function;
  * every in-sync copy has it on disk. A generation has one driver ever, so an epoch has one plan.
  */
 public final class EpochDriver {
-  private static final long INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+  
 
   /** The shortest epoch, used while a write or DDL waits. */
   private static final long HURRIED_NANOS = Duration.ofMillis(15).toNanos();
 
-  private static final long RESEND_NANOS = Duration.ofMillis(100).toNanos();
+  
   private static final int MAX_IN_FLIGHT = 3;
 
   private final Clock clock;
-  private final Network network;
+  private final Broadcast broadcast;
+ private final Tempo tempo;
+ private final RollCall sealing = new RollCall();
+ private final RollCall storing = new RollCall();
   private final ClusterState state;
   private final Workers workers;
   private final SourceWatch watch;
@@ -60,8 +71,11 @@ public final class EpochDriver {
   private boolean windingDown;
   private boolean lastClosed;
 
-  /** Where the driver's records go. */
-  public interface Commits {
+  /** Where the driver's records go, and whose copies they wait for. */
+ public interface Commits {
+ CopyIndex copies();
+
+
     void commit(Stamp predecessor, CommittedEpoch epoch);
 
     void append(LogRecord record);
@@ -73,7 +87,9 @@ public final class EpochDriver {
     final long openedNanos;
     long closedNanos;
     long timeMicros;
-    boolean measured;
+    
+/** Empty until all members have sealed it. */
+List<EpochResult> results = List.of();
 
     Epoch(EpochPlanner.Planned planned, ToWorker.Barrier opener, long openedNanos) {
       this.planned = planned;
@@ -89,12 +105,12 @@ public final class EpochDriver {
   public EpochDriver(
       Platform platform,
       ClusterState state,
-      Workers workers,
-      SourceWatch watch,
+      Workers workers, Broadcast broadcast, SourceWatch watch,
       Pacing pacing,
       Commits commits) {
     this.clock = platform.clock();
-    this.network = platform.network();
+    this.broadcast = broadcast;
+ tempo = state.placement().grid().tempo();
     this.state = state;
     this.workers = workers;
     this.watch = watch;
@@ -148,17 +164,12 @@ public final class EpochDriver {
   /**
    * Returns the nodes that the next step waits for, each with the nodes that it waits for in turn.
    */
-  public SortedMap<NodeId, List<NodeId>> stragglers() {
-    Placement placement = state.placement();
-    long epoch = proposed.epoch() + 1;
-    Function<NodeId, BitSet> holdings = workers.holdings(placement, epoch);
-    SortedMap<NodeId, List<NodeId>> stragglers = new TreeMap<>();
-    for (int shard = 0; shard < placement.shards().size(); shard++) {
-      for (NodeId node : placement.shards().get(shard).inSync()) {
+  public SortedMap<NodeId, Wait> stragglers() {
+    SortedMap<NodeId, Wait> stragglers = new TreeMap<>();
+    for (NodeId node : commits.copies().inSyncNodes()) {
+      if (!hasStored(node)) {
         Work work = workers.work(node, generation);
-        if (work == null || (!epochs.isEmpty() && !holdings.apply(node).get(shard))) {
-          stragglers.put(node, work == null ? List.of() : work.waitingFor());
-        }
+        stragglers.put(node, work == null ? Wait.NONE : work.waitingFor());
       }
     }
     return stragglers;
@@ -171,12 +182,26 @@ public final class EpochDriver {
     }
     // Workers drop rows of a generation that they have not entered, so all must have before any
     // flow.
-    if (epochs.isEmpty() ? stragglers().isEmpty() : isTimeToClose(epochs.getLast())) {
+    if (epochs.isEmpty() ? allHaveStored() : isTimeToClose(epochs.getLast())) {
       sendBarrier();
     }
-    if (clock.nanos() - resentNanos > RESEND_NANOS) {
+    if (clock.nanos() - resentNanos > tempo.resend().toNanos()) {
       resendBarriers();
     }
+  }
+
+  private boolean allHaveStored() {
+    return storing.allMatch(commits.copies().inSyncNodes(), this::hasStored);
+  }
+
+  /** Returns whether a node is in this generation, with its copies of the next epoch on disk. */
+  private boolean hasStored(NodeId node) {
+    if (workers.work(node, generation) == null) {
+      return false;
+    }
+    BitSet lacking = (BitSet) requireNonNull(commits.copies().inSync().get(node)).clone();
+    lacking.andNot(workers.holding(node, state.placement(), proposed.epoch() + 1));
+    return epochs.isEmpty() || lacking.isEmpty();
   }
 
   private boolean isTimeToClose(Epoch open) {
@@ -185,7 +210,7 @@ public final class EpochDriver {
     if (lastClosed) {
       return false;
     }
-    if (ageNanos >= INTERVAL_NANOS * pacing.stretch()) {
+if (ageNanos >= tempo.epoch().toNanos() * pacing.stretch()) {
       return inFlight < MAX_IN_FLIGHT;
     }
     return inFlight == 0 && ageNanos >= HURRIED_NANOS && isAwaited(open);
@@ -195,10 +220,8 @@ public final class EpochDriver {
     return planner.isOutdated()
         || open.planned.catalog().version() != proposed.catalogVersion()
         || open.planned.plan().loads().stream().anyMatch(load -> load.to() > load.from())
-        || state.placement().memberNodes().stream()
-            .map(node -> workers.work(node, generation))
-            .anyMatch(work -> work != null && work.writesWaiting());
-  }
+        || workers.areWritesWaiting(generation);
+ }
 
   private void sendBarrier() {
     timeMicros = Math.max(timeMicros + 1, clock.wallMillis() * 1000);
@@ -214,7 +237,7 @@ public final class EpochDriver {
         new ToWorker.Barrier(
             timeMicros, lastClosed ? planned.plan().withoutEvents() : planned.plan());
     epochs.add(new Epoch(planned, barrier, clock.nanos()));
-    state.placement().memberNodes().forEach(node -> network.send(node, Channel.WORKER, barrier));
+    broadcast.send(state.placement().memberNodes(), barrier);
     inviteToRehearse(planned);
   }
 
@@ -224,45 +247,43 @@ public final class EpochDriver {
         new ToWorker.Rehearse(
             new EpochPlan(
                 plan.stamp(), planned.catalog(), plan.eventBudget(), plan.feeds(), List.of()));
-    workers.up().stream()
-        .filter(
-            node -> workers.status(node).cold() && !state.placement().memberNodes().contains(node))
-        .forEach(node -> network.send(node, Channel.WORKER, invitation));
+    Set<NodeId> members = new HashSet<>(state.placement().memberNodes());
+    broadcast.send(
+        workers.up().stream()
+            .filter(node -> workers.status(node).cold() && !members.contains(node))
+            .toList(),
+        invitation);
   }
 
   private void resendBarriers() {
     resentNanos = clock.nanos();
-    for (NodeId node : state.placement().memberNodes()) {
-      Work work = workers.work(node, generation);
-      for (Epoch epoch : epochs) {
-        if (work != null
-            && work.opened() < epoch.number()
-            && resentNanos - epoch.openedNanos > RESEND_NANOS) {
-          network.send(node, Channel.WORKER, epoch.opener);
-        }
+    for (Epoch epoch : epochs) {
+      if (resentNanos - epoch.openedNanos > tempo.resend().toNanos()) {
+        broadcast.send(
+            state.placement().memberNodes().stream()
+                .filter(node -> workers.work(node, generation) instanceof Work work && work.opened() < epoch.number())
+                .toList(),
+            epoch.opener);
       }
     }
   }
 
   private boolean tryCommit(Epoch epoch) {
-    List<EpochResult> results = results(epoch.number());
-    if (results.size() < state.placement().members().size()) {
-      return false;
-    }
-    if (!epoch.measured) {
-      epoch.measured = true;
+    if (epoch.results.isEmpty()) {
+      List<Placement.Member> members = state.placement().members();
+      if (!sealing.allMatch(members, member -> result(member, epoch) != null)) {
+        return false;
+      }
+      epoch.results = members.stream().map(member -> requireNonNull(result(member, epoch))).toList();
       pacing.observe(
           epoch.closedNanos,
-          clock.nanos(),
-          results.stream().mapToInt(EpochResult::mostEvents).max().orElse(0),
+          clock.nanos(), epoch.results.stream().mapToInt(EpochResult::mostEvents).max().orElse(0),
           epoch.planned.plan());
     }
-    Placement placement = state.placement();
-    if (placement.shards().stream().anyMatch(shard -> shard.inSync().size() < placement.minCopies())
-        || !stragglers().isEmpty()) {
+if (commits.copies().lacksCopies() || !allHaveStored()) {
       return false;
     }
-    EpochSummary summary = new EpochSummary(epoch.planned, epoch.timeMicros, results, proposed);
+    EpochSummary summary = new EpochSummary(epoch.planned, epoch.timeMicros, epoch.results, proposed);
     CommittedEpoch next = summary.toCommit(watch, clock.wallMillis());
     commits.commit(proposed.stamp(), next);
     proposed = next;
@@ -272,15 +293,11 @@ public final class EpochDriver {
     return true;
   }
 
-  private List<EpochResult> results(long epoch) {
-    List<EpochResult> results = new ArrayList<>();
-    for (Placement.Member member : state.placement().members()) {
-      Work work = workers.work(member.node(), generation);
-      if (work != null) {
-        work.results().stream().filter(result -> result.epoch() == epoch).forEach(results::add);
-      }
-    }
-    return results;
+  private @Nullable EpochResult result(Placement.Member member, Epoch epoch) {
+    Work work = workers.work(member.node(), generation);
+    return work == null
+        ? null
+        : work.results().stream().filter(result -> result.epoch() == epoch.number()).findAny().orElse(null);
   }
 
   private void reportFailure(Catalog catalog, EpochResult.Reading reading) {

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.placement;
 
+import java.util.Comparator;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Placement.Member;
@@ -55,8 +56,12 @@ public final class Supervisor {
   private List<Object> rightLeadersFor = List.of();
   private CopyIndex index = new CopyIndex(Placement.NONE);
 
-  /** The shape of a new cluster, and how many workers it waits for. */
-  public record Formation(int shards, int workers) {}
+  /**
+   * The shape of a new cluster, and how many workers it waits for.
+   *
+   * @param groupedFrom how many members it takes for them to talk through groups
+   */
+  public record Formation(int shards, int workers, int groupedFrom) {}
 
   public Supervisor(Clock clock, Workers workers, Formation formation, Placement placement) {
     this.clock = clock;
@@ -107,7 +112,7 @@ public final class Supervisor {
       return form();
     }
     if (clock.nanos() - startedNanos < START_GRACE.toNanos()
-        && !workers.known().containsAll(inSyncNodes(old))) {
+        && !workers.known().containsAll(index(old).inSyncNodes())) {
       obstacle = "waiting for workers to start";
       return null;
     }
@@ -222,15 +227,7 @@ public final class Supervisor {
         old.lineage(),
         old.members(),
         addresses,
-        minCopies(old, shards),
-        shards);
-  }
-
-  /** Returns the nodes that commits wait for. */
-  public static SortedSet<NodeId> inSyncNodes(Placement placement) {
-    return placement.shards().stream()
-        .flatMap(shard -> shard.inSync().stream())
-        .collect(Collectors.toCollection(TreeSet::new));
+        minCopies(old, shards), shards, old.grid());
   }
 
   private ShardPlacement adjust(
@@ -252,7 +249,7 @@ public final class Supervisor {
     return new ShardPlacement(copies.leader(), homes, inSync);
   }
 
-  private CopyIndex index(Placement placement) {
+  public CopyIndex index(Placement placement) {
     if (index.version() != placement.version()) {
       index = new CopyIndex(placement);
     }
@@ -303,8 +300,7 @@ public final class Supervisor {
         old.lineage().then(generation, base.epoch()),
         members,
         addresses(old),
-        minCopies(old, shards),
-        shards);
+        minCopies(old, shards), shards, old.grid().next(members.stream().map(Member::node).sorted(Comparator.comparing(node -> workers.status(node).machine())).toList(), formation.groupedFrom()));
   }
 
   /**

@@ -2,6 +2,9 @@ package io.tidemark.coordinator.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.TreeSet;
+import java.util.SortedSet;
+import io.tidemark.protocol.Tempo;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ToCoordinator.Holding;
 import io.tidemark.protocol.ToCoordinator.Strain;
@@ -24,13 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a coordinator last heard from each worker. None of it is durable. */
 public final class Workers {
-  /** A node that has been silent for this long is treated as failed. */
+  /** A coordinator or gateway that has been silent for this long is treated as failed. */
   public static final Duration SILENCE = Duration.ofSeconds(1);
-
-  /**
-   * One that has missed a few heartbeats and takes no connections has died, and is not waited for.
-   */
-  private static final long QUIET_NANOS = Duration.ofMillis(150).toNanos();
 
   /** The limit for a node that was given up on lately, and turned out to be only late. */
   private static final long LENIENT_SILENCE_NANOS = Duration.ofMillis(2500).toNanos();
@@ -42,31 +40,41 @@ public final class Workers {
 
   private final Clock clock;
   private final Network network;
-  private final SortedMap<NodeId, Heard> heard = new TreeMap<>();
+  private final Map<NodeId, Heard> heard = new HashMap<>();
+ private final SortedSet<NodeId> known = new TreeSet<>();
+ private @Nullable NodeId sequencer;
+ private Tempo tempo = Tempo.DIRECT;
 
-  private record Heard(WorkerStatus status, long atNanos, long lenientUntilNanos) {
-    long silenceLimitNanos() {
-      return atNanos - lenientUntilNanos < 0 ? LENIENT_SILENCE_NANOS : SILENCE.toNanos();
-    }
-  }
+  private record Heard(WorkerStatus status, boolean direct, long atNanos, long lenientUntilNanos) {}
 
   public Workers(Clock clock, Network network) {
     this.clock = clock;
     this.network = network;
   }
 
-  /** Takes a status unless a later one overtook it. */
-  public void accept(NodeId node, WorkerStatus status) {
+  /** Follows the cluster's size. */
+  public void setTempo(Tempo tempo) {
+    this.tempo = tempo;
+  }
+
+  /**
+   * Takes a status unless a later one overtook it.
+   *
+   * @param direct whether it came without a relay
+   */
+  public void accept(NodeId node, WorkerStatus status, boolean direct) {
     Heard last = heard.get(node);
     long now = clock.nanos();
+ sequencer = status.work().writesWaiting() ? node : sequencer;
     if (last == null || last.status.incarnation() != status.incarnation()) {
-      heard.put(node, new Heard(status, now, now));
+      heard.put(node, new Heard(status, direct, now, now));
+ known.add(node);
     } else if (last.status.sequence() < status.sequence()) {
       long silentNanos = now - last.atNanos;
-      boolean wasOnlyLate = silentNanos >= SILENCE.toNanos() && silentNanos < FALSE_ALARM_NANOS;
+      boolean wasOnlyLate = silentNanos >= tempo.silence().toNanos() && silentNanos < FALSE_ALARM_NANOS;
       heard.put(
           node,
-          new Heard(status, now, wasOnlyLate ? now + LENIENT_FOR_NANOS : last.lenientUntilNanos));
+          new Heard(status, direct, now, wasOnlyLate ? now + LENIENT_FOR_NANOS : last.lenientUntilNanos));
     }
   }
 
@@ -74,11 +82,11 @@ public final class Workers {
   public void excuse(long nanos) {
     heard.replaceAll((_, last) ->
         new Heard(
-            last.status, Math.min(clock.nanos(), last.atNanos + nanos), last.lenientUntilNanos));
+            last.status, last.direct, Math.min(clock.nanos(), last.atNanos + nanos), last.lenientUntilNanos));
   }
 
   public Set<NodeId> known() {
-    return heard.keySet();
+    return known;
   }
 
   public WorkerStatus status(NodeId node) {
@@ -91,14 +99,30 @@ public final class Workers {
       return false;
     }
     long silentNanos = clock.nanos() - last.atNanos;
-    return silentNanos < QUIET_NANOS
-        || (silentNanos < last.silenceLimitNanos() && !network.isUnreachable(node, Channel.WORKER));
+    long limitNanos =
+        last.atNanos - last.lenientUntilNanos < 0 ? LENIENT_SILENCE_NANOS : tempo.silence().toNanos();
+    // One that has missed a few heartbeats and takes no connections has died, and is not waited for.
+    return silentNanos < tempo.late().toNanos() + tempo.check().toNanos() * 3 / 2
+        || (silentNanos < limitNanos && !network.isUnreachable(node, Channel.WORKER));
   }
 
-  /** Returns the nodes whose heartbeat is late. A message to one shows whether it still listens. */
+  /** Returns whether the node's heartbeat is on time. */
+  public boolean isPrompt(NodeId node) {
+    Heard last = heard.get(node);
+    return last != null && clock.nanos() - last.atNanos <= tempo.late().toNanos();
+  }
+
+  public boolean reportsDirectly(NodeId node) {
+    return requireNonNull(heard.get(node)).direct;
+  }
+
+  /**
+   * Returns the placed nodes whose heartbeat is late. A message to one shows whether it still
+   * listens.
+   */
   public List<NodeId> late() {
-    return up().stream()
-        .filter(node -> clock.nanos() - requireNonNull(heard.get(node)).atNanos > QUIET_NANOS / 2)
+    return known.stream()
+        .filter(node -> !isPrompt(node) && isUp(node) && status(node).placementVersion() > 0)
         .toList();
   }
 
@@ -120,7 +144,7 @@ public final class Workers {
   }
 
   public List<NodeId> up() {
-    return heard.keySet().stream().filter(this::isUp).toList();
+    return known.stream().filter(this::isUp).toList();
   }
 
   /** Returns the node's progress in a generation, or null if it has not entered that generation. */
@@ -129,6 +153,11 @@ public final class Workers {
     return last == null || last.status.work().generation() != generation
         ? null
         : last.status.work();
+  }
+
+  /** Returns whether users' writes wait for the next barrier. */
+  public boolean areWritesWaiting(long generation) {
+    return sequencer != null && work(sequencer, generation) instanceof Work work && work.writesWaiting();
   }
 
   /** Returns the shards that the node has shown to hold on disk through an epoch. */

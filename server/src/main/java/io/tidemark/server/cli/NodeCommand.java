@@ -1,5 +1,6 @@
 package io.tidemark.server.cli;
 
+import io.tidemark.protocol.Grid;
 import io.tidemark.protocol.Role;
 import io.tidemark.server.credentials.Credentials;
 import io.tidemark.server.local.ClusterDescription;
@@ -142,6 +143,13 @@ final class NodeCommand implements Callable<Integer> {
       description = "The workers that a new cluster waits for. Default: as many as coordinators.")
   @Nullable Integer workers;
 
+  @Option(
+      names = "--grouped-from",
+      paramLabel = "N",
+      converter = Positive.class,
+      description = "From this many workers on, they talk through groups. Default: ${DEFAULT-VALUE}.")
+  int groupedFrom = Grid.GROUPED_FROM;
+
   @Override
   public Integer call() throws Exception {
     NodeConfig config = config();
@@ -174,7 +182,7 @@ final class NodeCommand implements Callable<Integer> {
         lanes,
         memoryBytes,
         shards,
-        Objects.requireNonNullElse(workers, addresses.size()),
+        Objects.requireNonNullElse(workers, addresses.size()), groupedFrom,
         credentials == null ? null : new Credentials(credentials.toAbsolutePath()));
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.server.local;
 
+import io.tidemark.protocol.Grid;
 import io.tidemark.protocol.Role;
 import io.tidemark.server.credentials.Credentials;
 import io.tidemark.server.node.NodeConfig;
@@ -79,8 +80,7 @@ public record ClusterDescription(
         "",
         Math.ceilDiv(Runtime.getRuntime().availableProcessors(), nodes),
         memoryBytes,
-        shards,
-        nodes,
+        shards, nodes, Grid.GROUPED_FROM,
         credentials == null ? null : new Credentials(Path.of(credentials)));
   }
 

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param lanes how many threads run the dataflow
  * @param shards how many shards a new cluster gets
  * @param workers how many workers a new cluster waits for
+ * @param groupedFrom from how many workers on they talk through groups
  * @param credentials null for a node that neither encrypts nor asks for passwords
  */
 public record NodeConfig(
@@ -39,5 +40,5 @@ public record NodeConfig(
     int lanes,
     long memoryBytes,
     int shards,
-    int workers,
+    int workers, int groupedFrom,
     @Nullable Credentials credentials) {}

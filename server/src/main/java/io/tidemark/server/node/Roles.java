@@ -34,7 +34,7 @@ public final class Roles {
           coordinators,
           config.lostCoordinators(),
           connectors,
-          new Supervisor.Formation(config.shards(), config.workers()));
+          new Supervisor.Formation(config.shards(), config.workers(), config.groupedFrom()));
     }
     LocalShards localShards = LocalShards.NONE;
     if (config.roles().contains(Role.WORKER)) {

@@ -2,6 +2,8 @@ package io.tidemark.worker.epochs;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.worker.exchange.Routes;
+import io.tidemark.worker.exchange.Exchange;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
@@ -37,13 +39,13 @@ public final class EpochPipeline {
   private final WorkerContext context;
   private final Placement placement;
   private final Consumer<List<Delta>> onSealed;
-  private final List<NodeId> members;
+  private final List<Routes.Hop> hops;
   private final int[] ledShards;
   private final List<SourcePump> pumps;
   private final WriteSequencer writes;
   private final ShardHeat heat;
   private final Map<Long, ToWorker.Barrier> earlyBarriers = new HashMap<>();
-  private final Map<Long, Inbox> inboxes = new HashMap<>();
+  private final Map<Long, Exchange> exchanges = new HashMap<>();
 
   /** Those that are not sealed yet, oldest first. The last is open. */
   private final Deque<Epoch> epochs = new ArrayDeque<>();
@@ -60,7 +62,7 @@ public final class EpochPipeline {
     this.context = context;
     this.placement = placement;
     this.onSealed = onSealed;
-    members = placement.memberNodes();
+    hops = Routes.of(placement, context.self());
     ledShards = IntStream.range(0, placement.shards().size()).filter(this::leads).toArray();
     heat = new ShardHeat(ledShards);
     int lanes = context.lanes().size();
@@ -86,8 +88,8 @@ public final class EpochPipeline {
     }
   }
 
-  public void receive(NodeId sender, DataMessage.Rows rows) {
-    inbox(rows.stamp()).add(sender, rows);
+  public void receive(NodeId sender, DataMessage.Exchanged message) {
+ exchange(message.stamp()).receive(sender, message);
     advance();
   }
 
@@ -109,12 +111,12 @@ public final class EpochPipeline {
   /** Describes this node's progress, given whose deltas it lacks for the next commit. */
   public ToCoordinator.Work work(List<NodeId> awaitedLeaders) {
     Epoch oldest = epochs.peekFirst();
-    List<NodeId> waitingFor =
+    ToCoordinator.Wait waitingFor =
         !uncommitted.isEmpty()
-            ? awaitedLeaders
+            ? ToCoordinator.Wait.forDeltas(awaitedLeaders)
             : oldest == null || oldest.lanesBusy > 0
-                ? List.of()
-                : inbox(oldest.stamp()).missing(oldest.stage, members);
+                ? ToCoordinator.Wait.NONE
+                : exchange(oldest.stamp()).awaited(oldest.stage);
     SortedMap<RelationId, Long> oldestUnread = new TreeMap<>();
     List<SortedMap<RelationId, Long>> byLane =
         pumps.stream().map(SourcePump::oldestUnreadMillis).toList();
@@ -129,7 +131,7 @@ public final class EpochPipeline {
         oldestUnread,
         writes.hasWaiting(),
         heat.hotShards(),
-        activity(waitingFor));
+        activity(waitingFor.nodes()));
   }
 
   private ToCoordinator.Activity activity(List<NodeId> waitingFor) {
@@ -150,8 +152,8 @@ public final class EpochPipeline {
     return placement.shards().get(shard).leader().equals(context.self());
   }
 
-  private Inbox inbox(Stamp stamp) {
-    return inboxes.computeIfAbsent(stamp.epoch(), _ -> new Inbox());
+  private Exchange exchange(Stamp stamp) {
+ return exchanges.computeIfAbsent(stamp.epoch(), _ -> new Exchange(context.network(), hops, stamp));
   }
 
   private void open(ToWorker.Barrier barrier) {
@@ -166,7 +168,7 @@ public final class EpochPipeline {
             : new Program(plan.catalog(), placement.shards().size(), pumps.size());
     Epoch epoch =
         new Epoch(
-            plan, program, new Outbox(context.network(), placement, plan.stamp(), 0), pumps.size());
+            plan, program,  pumps.size());
     epochs.add(epoch);
     opened = plan.stamp().epoch();
     pumps.forEach(pump -> pump.turn(epoch));
@@ -177,12 +179,12 @@ public final class EpochPipeline {
     Epoch epoch = epochs.peekFirst();
     if (epoch == null
         || epoch.lanesBusy > 0
-        || !inbox(epoch.stamp()).missing(epoch.stage, members).isEmpty()) {
+        || !exchange(epoch.stamp()).isComplete(epoch.stage)) {
       return;
     }
     epoch.stage++;
 
-    Map<Integer, List<byte[]>> parcels = inbox(epoch.stamp()).take(epoch.stage);
+    Map<Integer, List<byte[]>> parcels = exchange(epoch.stamp()).take(epoch.stage);
     heat.observe(parcels);
     StageRun run =
         new StageRun(
@@ -192,7 +194,7 @@ public final class EpochPipeline {
             parcels,
             epoch.stage == 1 ? writes.take(epoch.stamp().epoch()) : null);
     epoch.run = run;
-    Outbox outbox = new Outbox(context.network(), placement, epoch.stamp(), epoch.stage);
+    
     epoch.lanesBusy = pumps.size();
     Tenure tenure = context.tenure();
     for (int i = 0; i < pumps.size(); i++) {
@@ -203,29 +205,29 @@ public final class EpochPipeline {
             StageRun.Share share = run.work(lane);
             tenure.report(() -> {
               onSealed.accept(share.deltas());
-              finishLane(epoch, outbox, share.output());
+              finishLane(epoch, share.output());
             });
           }));
     }
   }
 
-  private static void collect(Epoch epoch, Outbox outbox, Dataflow.Output output) {
-    outbox.add(output.parcels());
+  private void collect(Epoch epoch, Dataflow.Output output) {
+ if (!output.parcels().isEmpty()) { exchange(epoch.stamp()).add(epoch.stage, output.parcels()); }
     epoch.errors.addAll(output.errors());
   }
 
   /** Takes the last of a lane's output for a stage, and ends the stage with the last lane. */
-  private void finishLane(Epoch epoch, Outbox outbox, Dataflow.Output output) {
-    collect(epoch, outbox, output);
+  private void finishLane(Epoch epoch, Dataflow.Output output) {
+    collect(epoch, output);
     if (--epoch.lanesBusy > 0) {
       return;
     }
     if (epoch.stage < epoch.program.plan().lastStage()) {
-      outbox.finish();
+      exchange(epoch.stamp()).finish(epoch.stage);
       return;
     }
     epochs.removeFirst();
-    inboxes.remove(epoch.stamp().epoch());
+    exchanges.remove(epoch.stamp().epoch());
     uncommitted.add(epoch.result());
     context.statusChanged().run();
     advance();
@@ -234,16 +236,16 @@ public final class EpochPipeline {
   private final class SourceOutput implements SourcePump.Listener {
     @Override
     public void produced(Epoch epoch, Dataflow.Output output) {
-      collect(epoch, epoch.sourceOutput, output);
-      epoch.sourceOutput.flush();
+      collect(epoch, output);
+ exchange(epoch.stamp()).flush(0);
     }
 
     @Override
     public void reachedBarrier(
         Epoch epoch, Dataflow.Output output, List<EpochResult.Reading> readings, int events) {
-      epoch.readings.addAll(readings);
+      readings.stream().filter(reading -> !reading.offsets().isEmpty() || reading.failure() != null).forEach(epoch.readings::add);
       epoch.mostEvents = Math.max(epoch.mostEvents, events);
-      finishLane(epoch, epoch.sourceOutput, output);
+      finishLane(epoch, output);
     }
   }
 }

@@ -1,0 +1,107 @@
+package io.tidemark.worker.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.protocol.Placement;
+import io.tidemark.types.NodeId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * One member's ways to the shards' leaders, in one generation. In a small cluster that is one hop.
+ * In a grid, rows go along the sender's column to the leader's group, and then within that group.
+ */
+public final class Routes {
+  private Routes() {}
+
+  /**
+   * This member's part in one hop.
+   *
+   * @param own where it sends
+   * @param heard where it receives
+   * @param receiverByShard positions among the receivers of its own circle
+   */
+  public record Hop(Circle own, List<Circle> heard, int[] receiverByShard) {}
+
+  public static List<Hop> of(Placement placement, NodeId self) {
+    if (placement.grid().isDirect()) {
+      Circle all = new Circle(placement.memberNodes(), placement.memberNodes(), null);
+      return List.of(lastHop(placement, all));
+    }
+    Set<NodeId> members = new HashSet<>(placement.memberNodes());
+    List<Group> groups =
+        placement.grid().groups().stream()
+            .map(seats -> new Group(seats, seats.stream().filter(members::contains).toList()))
+            .filter(group -> !group.present.isEmpty())
+            .toList();
+    List<NodeId> own =
+        groups.stream().map(Group::present).filter(g -> g.contains(self)).findFirst().orElseThrow();
+    return List.of(
+        columnHop(placement, groups, members, self),
+        lastHop(placement, new Circle(own, own, own.getLast())));
+  }
+
+  private record Group(List<NodeId> seats, List<NodeId> present) {
+    /** Returns who takes in a column's rows: whoever sits in it, or else a stand-in. */
+    NodeId relay(int column, Set<NodeId> members) {
+      for (int step = 0; ; step++) {
+        // Neighbours share a machine and fail together, so each looks half the group away.
+        int seat = step == 0 ? column : column + seats.size() / 2 + step - 1;
+        NodeId node = seats.get(seat % seats.size());
+        if (members.contains(node)) {
+          return node;
+        }
+      }
+    }
+  }
+
+  private static Hop columnHop(
+      Placement placement, List<Group> groups, Set<NodeId> members, NodeId self) {
+    int width = groups.stream().mapToInt(group -> group.seats.size()).min().orElseThrow();
+    List<Circle> columns = new ArrayList<>();
+    for (int i = 0; i < width; i++) {
+      int column = i;
+      List<NodeId> senders =
+          groups.stream()
+              .flatMap(group ->
+                  IntStream.iterate(column, seat -> seat < group.seats.size(), seat -> seat + width)
+                      .mapToObj(group.seats::get))
+              .filter(members::contains)
+              .toList();
+      if (!senders.isEmpty()) {
+        columns.add(
+            new Circle(
+                senders,
+                groups.stream().map(group -> group.relay(column, members)).toList(),
+                senders.get(column % senders.size())));
+      }
+    }
+    Map<NodeId, Integer> groupOf = new HashMap<>();
+    for (int i = 0; i < groups.size(); i++) {
+      for (NodeId node : groups.get(i).present) {
+        groupOf.put(node, i);
+      }
+    }
+    return new Hop(
+        columns.stream().filter(circle -> circle.senders().contains(self)).findAny().orElseThrow(),
+        columns.stream().filter(circle -> circle.receivers().contains(self)).toList(),
+        byShard(placement, leader -> requireNonNull(groupOf.get(leader))));
+  }
+
+  private static Hop lastHop(Placement placement, Circle circle) {
+    Map<NodeId, Integer> positions = new HashMap<>();
+    circle.receivers().forEach(node -> positions.put(node, positions.size()));
+    return new Hop(
+        circle, List.of(circle), byShard(placement, leader -> positions.getOrDefault(leader, -1)));
+  }
+
+  private static int[] byShard(Placement placement, Function<NodeId, Integer> byLeader) {
+    return placement.shards().stream().mapToInt(shard -> byLeader.apply(shard.leader())).toArray();
+  }
+}
