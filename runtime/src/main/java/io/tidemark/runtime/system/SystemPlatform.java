@@ -124,8 +124,9 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   }
 
   @Override
-  public Loop newLoop(String name) {
-    var loop = new ThreadLoop(name, this::halt);
+  public Loop newLoop(String name) { return newLoop(name, () -> {}); }
+
+ private Loop newLoop(String name, Runnable setUp) { var loop = new ThreadLoop(name, setUp, this::halt);
     loops.add(loop);
     return loop;
   }
@@ -141,9 +142,7 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   }
 
   private Loop newYieldingLoop(String name, int niceness) {
-    Loop loop = newLoop(name);
-    loop.execute(() -> Linux.lowerThreadPriority(niceness));
-    return loop;
+    return newLoop(name, () -> Linux.lowerThreadPriority(niceness));
   }
 
   @Override

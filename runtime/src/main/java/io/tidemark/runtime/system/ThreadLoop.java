@@ -1,5 +1,6 @@
 package io.tidemark.runtime.system;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Loop;
 import java.time.Duration;
@@ -9,7 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
-/** A loop on a thread of its own. Adding a task takes no lock. */
+/** A loop on a thread of its own, which starts with the first task. Adding one takes no lock. */
 public final class ThreadLoop implements Loop, AutoCloseable {
   private record Timer(long dueNanos, long order, Runnable task) implements Comparable<Timer> {
     @Override
@@ -23,17 +24,23 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private final PriorityQueue<Timer> timers = new PriorityQueue<>();
   private final Consumer<Throwable> onFailure;
   private final Thread thread;
-  private long timersAdded;
+  private final AtomicBoolean started = new AtomicBoolean();
+ private long timersAdded;
   private volatile boolean idle;
   private volatile boolean closed;
 
-  /** Starts the thread. The first task that throws ends it and is reported to {@code onFailure}. */
+  /** The first task that throws ends the thread and is reported to {@code onFailure}. */
   public ThreadLoop(String name, Consumer<Throwable> onFailure) {
+    this(name, () -> {}, onFailure);
+  }
+
+  /** Makes a loop whose thread runs {@code setUp} before any task. */
+  ThreadLoop(String name, Runnable setUp, Consumer<Throwable> onFailure) {
+    tasks.add(setUp);
     this.onFailure = onFailure;
     thread =
         Thread.ofPlatform().name(name).daemon().stackSize(Codec.STACK_BYTES).unstarted(this::run);
-    thread.start();
-  }
+    }
 
   @Override
   public void execute(Runnable task) {
@@ -42,9 +49,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     }
     tasks.add(task);
     if (idle) {
-      LockSupport.unpark(thread);
-    }
-  }
+      LockSupport.unpark(thread); } else if (!started.get() && started.compareAndSet(false, true)) { thread.start(); } }
 
   @Override
   public void schedule(Duration delay, Runnable task) {
