@@ -36,7 +36,8 @@ final class Blame {
     SortedMap<NodeId, Wait> stuck = new TreeMap<>(stragglers);
     stuck.values().removeIf(wait -> wait.step() > first);
     SortedMap<NodeId, Long> complaints =
-        stuck.values().stream().flatMap(wait -> wait.nodes().stream())
+        stuck.values().stream()
+            .flatMap(wait -> wait.nodes().stream())
             .collect(
                 Collectors.groupingBy(Function.identity(), TreeMap::new, Collectors.counting()));
     // A node that hears from none of several others is more likely the one that is cut off.

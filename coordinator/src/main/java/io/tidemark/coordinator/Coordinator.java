@@ -2,7 +2,6 @@ package io.tidemark.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.runtime.Packed;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.consensus.ReplicatedLogs;
@@ -20,11 +19,11 @@ import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToCoordinator.GatewayStatus;
 import io.tidemark.protocol.ToCoordinator.WorkerStatus;
 import io.tidemark.protocol.ToGateway;
-import io.tidemark.protocol.ToWorker;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Packed;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.SqlState;
@@ -213,7 +212,7 @@ public final class Coordinator {
   }
 
   private void announce() {
- workers.setTempo(state.placement().grid().tempo());
+    workers.setTempo(state.placement().grid().tempo());
     if (log != null && log.isCaughtUp()) {
       witness.announce(Announcement.of(state));
     }
@@ -236,7 +235,7 @@ public final class Coordinator {
         leader.placed(placement.generation() != before.generation());
         leader.herald().placed(before);
       } else if (record instanceof LogRecord.Commit) {
-leader.herald().committed();
+        leader.herald().committed();
       } else if (record instanceof LogRecord.StopSource stop) {
         LOG.error(
             "Source {} has stopped: {}",

@@ -1,11 +1,8 @@
 package io.tidemark.coordinator;
 
-import java.util.TreeMap;
-import java.util.SortedMap;
 import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.protocol.Placement;
-import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.ToCoordinator.WorkerStatus;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.runtime.Channel;
@@ -14,10 +11,11 @@ import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Tells workers what the log has decided, and repeats it to those that show they missed it. */
 final class Herald {
@@ -78,7 +76,9 @@ final class Herald {
         && status.fault() == null
         && (told == null || clock.nanos() - told > patienceNanos)) {
       toldNanos.put(worker, clock.nanos());
-      behindByVersion.computeIfAbsent(status.placementVersion(), _ -> new ArrayList<>()).add(worker);
+      behindByVersion
+          .computeIfAbsent(status.placementVersion(), _ -> new ArrayList<>())
+          .add(worker);
     }
   }
 
@@ -90,10 +90,10 @@ final class Herald {
       nextDueVersion = state.placement().version();
     }
     behindByVersion.forEach((version, nodes) -> {
- broadcast.send(nodes, new ToWorker.Assign(state.placements().since(version)));
- broadcast.send(nodes, notice());
- });
- behindByVersion.clear();
+      broadcast.send(nodes, new ToWorker.Assign(state.placements().since(version)));
+      broadcast.send(nodes, notice());
+    });
+    behindByVersion.clear();
     workers.late().forEach(node -> network.send(node, Channel.WORKER, new ToWorker.Probe()));
   }
 

@@ -2,14 +2,13 @@ package io.tidemark.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.coordinator.placement.CopyIndex;
-import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.epochs.BuildMeter;
 import io.tidemark.coordinator.epochs.EpochDriver;
 import io.tidemark.coordinator.epochs.Pacing;
 import io.tidemark.coordinator.epochs.SourceWatch;
+import io.tidemark.coordinator.placement.CopyIndex;
 import io.tidemark.coordinator.placement.Supervisor;
 import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.ClusterState;
@@ -18,7 +17,7 @@ import io.tidemark.coordinator.state.LogRecord;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
-import io.tidemark.runtime.Channel;
+import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Platform;
@@ -63,8 +62,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final Workers workers;
   private final Gateways gateways;
   private final Supervisor supervisor;
- private final Broadcast broadcast;
- private final Herald herald;
+  private final Broadcast broadcast;
+  private final Herald herald;
   private final SourceWatch watch;
   private final BuildMeter meter;
   private final Pacing pacing = new Pacing();
@@ -99,8 +98,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     this.gateways = gateways;
     supervisor = new Supervisor(clock, workers, formation, state.placement());
     broadcast = new Broadcast(platform.network(), state, workers);
- herald = new Herald(platform, state, workers, broadcast);
- watch = new SourceWatch(clock, connectors);
+    herald = new Herald(platform, state, workers, broadcast);
+    watch = new SourceWatch(clock, connectors);
     meter = new BuildMeter(state, watch);
     author = platform.newRandom().nextLong();
     startedNanos = clock.nanos();
@@ -114,10 +113,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   }
 
   Herald herald() {
- return herald;
- }
+    return herald;
+  }
 
- SourceWatch watch() {
+  SourceWatch watch() {
     return watch;
   }
 
@@ -133,8 +132,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   /** Returns why no epochs commit, if the reason needs an operator or a node to come back. */
   @Nullable String obstacle() {
     Placement placement = state.placement();
-    if (driver != null
-        && copies().lacksCopies()) {
+    if (driver != null && copies().lacksCopies()) {
       return "commits wait until every shard has %d copies in sync"
           .formatted(placement.minCopies());
     }
@@ -149,7 +147,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     }
     if (clock.nanos() - checkedNanos >= checkNanos()) {
       checkedNanos = clock.nanos();
-herald.check();
+      herald.check();
       supervise();
       expirePins();
     }
@@ -195,12 +193,12 @@ herald.check();
   }
 
   @Override
- public CopyIndex copies() {
- return supervisor.index(state.placement());
- }
+  public CopyIndex copies() {
+    return supervisor.index(state.placement());
+  }
 
- @Override
- public void append(LogRecord record) {
+  @Override
+  public void append(LogRecord record) {
     log.append(Codec.encode(record));
   }
 
@@ -210,10 +208,10 @@ herald.check();
   }
 
   private long checkNanos() {
- return state.placement().grid().tempo().check().toNanos();
- }
+    return state.placement().grid().tempo().check().toNanos();
+  }
 
- private boolean isPlacing() {
+  private boolean isPlacing() {
     return state.placement().version() < proposedPlacement;
   }
 
@@ -243,10 +241,10 @@ herald.check();
       LOG.warn("No epochs commit: {}", obstacle);
     }
     loggedObstacle = obstacle;
- if (obstacle != null && state.placement().version() > 0) {
-   // While commits wait, no further notice would tell a copy that it is behind.
-   herald.committed();
- }
+    if (obstacle != null && state.placement().version() > 0) {
+      // While commits wait, no further notice would tell a copy that it is behind.
+      herald.committed();
+    }
   }
 
   private boolean breakStall(EpochDriver stalled) {

@@ -82,7 +82,8 @@ final class Reporter {
     return workers.up().stream()
         .map(node -> {
           ToCoordinator.WorkerStatus status = workers.status(node);
-          boolean holdsBack = stragglers.contains(node) && status.work().waitingFor().nodes().isEmpty();
+          boolean holdsBack =
+              stragglers.contains(node) && status.work().waitingFor().nodes().isEmpty();
           return new ClusterReport.Progress(
               node,
               holdsBack,

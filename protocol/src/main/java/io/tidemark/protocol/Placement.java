@@ -25,11 +25,20 @@ public record Placement(
     List<Member> members,
     SortedMap<NodeId, String> addresses,
     int minCopies,
-    List<ShardPlacement> shards, Grid grid) {
+    List<ShardPlacement> shards,
+    Grid grid) {
   /** Before the cluster is first formed. */
   public static final Placement NONE =
       new Placement(
-          0, 0, Stamp.ORIGIN, Lineage.NONE, List.of(), Collections.emptySortedMap(), 1, List.of(), Grid.DIRECT);
+          0,
+          0,
+          Stamp.ORIGIN,
+          Lineage.NONE,
+          List.of(),
+          Collections.emptySortedMap(),
+          1,
+          List.of(),
+          Grid.DIRECT);
 
   /**
    * One life of a worker.

@@ -39,7 +39,8 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
       List<NodeId> formerMembers,
       SortedMap<NodeId, String> addresses,
       List<NodeId> forgotten,
-      SortedMap<Integer, ShardPlacement> shards, @Nullable Grid grid) {}
+      SortedMap<Integer, ShardPlacement> shards,
+      @Nullable Grid grid) {}
 
   public static PlacementChange between(Placement old, Placement next) {
     Set<Member> oldMembers = new HashSet<>(old.members());
@@ -65,7 +66,9 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
             next.addressesSince(old),
             old.addresses().keySet().stream()
                 .filter(node -> !next.addresses().containsKey(node))
-                .toList(), shards, next.grid().equals(old.grid()) ? null : next.grid());
+                .toList(),
+            shards,
+            next.grid().equals(old.grid()) ? null : next.grid());
     return new PlacementChange(
         old.version(),
         next.version(),
@@ -112,7 +115,9 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
             difference.lineage, lineageAfter(old, difference.generation, difference.base)),
         List.copyOf(members.values()),
         addresses,
-        difference.minCopies, shards, Objects.requireNonNullElse(difference.grid, old.grid()));
+        difference.minCopies,
+        shards,
+        Objects.requireNonNullElse(difference.grid, old.grid()));
   }
 
   private static Lineage lineageAfter(Placement old, long generation, Stamp base) {

@@ -1,7 +1,7 @@
 package io.tidemark.protocol;
 
-import io.tidemark.runtime.Packed;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
@@ -95,7 +95,8 @@ public sealed interface ToCoordinator {
   record Work(
       long generation,
       long opened,
-      List<EpochResult> results, Wait waitingFor,
+      List<EpochResult> results,
+      Wait waitingFor,
       SortedMap<RelationId, Long> oldestUnreadMillis,
       boolean writesWaiting,
       SortedMap<Integer, Integer> hotShards,
@@ -104,7 +105,8 @@ public sealed interface ToCoordinator {
       return new Work(
           generation,
           0,
-          List.of(), Wait.forDeltas(awaitedLeaders),
+          List.of(),
+          Wait.forDeltas(awaitedLeaders),
           Collections.emptySortedMap(),
           false,
           Collections.emptySortedMap(),

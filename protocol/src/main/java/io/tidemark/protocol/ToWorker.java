@@ -1,8 +1,8 @@
 package io.tidemark.protocol;
 
-import io.tidemark.types.NodeId;
-import io.tidemark.runtime.Packed;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.runtime.Packed;
+import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.List;

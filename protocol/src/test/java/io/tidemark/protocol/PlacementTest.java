@@ -37,7 +37,15 @@ class PlacementTest {
 
   private static long surviving(Lineage lineage, long generation, Stamp head) {
     return new Placement(
-            1, generation, Stamp.ORIGIN, lineage, List.of(), new TreeMap<>(), 2, List.of(), Grid.DIRECT)
+            1,
+            generation,
+            Stamp.ORIGIN,
+            lineage,
+            List.of(),
+            new TreeMap<>(),
+            2,
+            List.of(),
+            Grid.DIRECT)
         .survivingEpoch(head);
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.runtime;
 
-import tools.jackson.core.JsonToken;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;
@@ -10,6 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.SerializationContext;
@@ -22,11 +22,11 @@ import tools.jackson.databind.ser.std.ToStringSerializer;
 final class CodecModule extends SimpleModule {
   private static final int SPARSE = 32;
 
- CodecModule() {
+  CodecModule() {
     addSerializer(byte[].class, new Attachments.Writer());
     addDeserializer(byte[].class, new Attachments.Reader());
     addSerializer(BitSet.class, writer(CodecModule::writeBits));
- addDeserializer(BitSet.class, reader(CodecModule::readBits));
+    addDeserializer(BitSet.class, reader(CodecModule::readBits));
     addSerializer(NodeId.class, ToStringSerializer.instance);
     addDeserializer(NodeId.class, reader(in -> new NodeId(in.getString())));
     addKeyDeserializer(NodeId.class, keyReader(NodeId::new));

@@ -2,12 +2,12 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.LongFunction;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -51,7 +51,8 @@ class ClusterSimulationTest {
       throw failures.firstEntry().getValue();
     }
     System.out.printf(
-        "%d seeds: %d faults, %d epochs read in full, %d inserts confirmed, %d view versions served%n", seeds,
+        "%d seeds: %d faults, %d epochs read in full, %d inserts confirmed, %d view versions served%n",
+        seeds,
         runs.stream().mapToInt(run -> run.faults().size()).sum(),
         runs.stream().mapToInt(Run.Summary::epochsChecked).sum(),
         runs.stream().mapToInt(Run.Summary::writesConfirmed).sum(),

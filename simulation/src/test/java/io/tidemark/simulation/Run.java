@@ -51,7 +51,7 @@ final class Run {
 
   /** Runs a cluster that is just large enough for groups of three or four. */
   static Summary inGroups(long seed) {
-    return of(seed, new SimulatedCluster.Shape(9 + (int) (seed % 3), 14, 2));
+    return of(seed, new SimulatedCluster.Shape(9 + (int) (seed % 3), 14, 2, 1));
   }
 
   private static Summary of(long seed, SimulatedCluster.Shape shape) {

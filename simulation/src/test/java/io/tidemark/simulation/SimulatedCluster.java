@@ -1,9 +1,9 @@
 package io.tidemark.simulation;
 
-import io.tidemark.protocol.Grid;
 import io.tidemark.consensus.ReplicatedLogs;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
+import io.tidemark.protocol.Grid;
 import io.tidemark.protocol.Role;
 import io.tidemark.server.node.NodeConfig;
 import io.tidemark.server.node.Roles;
@@ -20,16 +20,31 @@ import java.util.stream.IntStream;
 
 /** Nodes of production code in a simulation. The first three coordinate, and all work and serve. */
 final class SimulatedCluster {
-  
+
   private static final int COORDINATORS = 3;
 
   private final Simulation simulation;
   private final SortedMap<NodeId, Session> sessions = new TreeMap<>();
 
-  /** How large a cluster is, and from how many workers on it uses groups. */
-  record Shape(int nodes, int shards, int groupedFrom) {
+  /**
+   * How large a cluster is, and from how many workers on it uses groups.
+   *
+   * @param perMachine above 1, the coordinators do not work, and the workers do nothing else
+   */
+  record Shape(int nodes, int shards, int groupedFrom, int perMachine) {
     static Shape small(int nodes) {
-      return new Shape(nodes, 6, Grid.GROUPED_FROM);
+      return new Shape(nodes, 6, Grid.GROUPED_FROM, 1);
+    }
+
+    Set<Role> roles(boolean coordinates) {
+      if (perMachine > 1) {
+        return coordinates ? EnumSet.of(Role.COORDINATOR, Role.GATEWAY) : EnumSet.of(Role.WORKER);
+      }
+      return coordinates ? EnumSet.allOf(Role.class) : EnumSet.of(Role.WORKER, Role.GATEWAY);
+    }
+
+    String machine(int node) {
+      return perMachine > 1 ? "m" + (node - COORDINATORS) / perMachine : "n" + node;
     }
   }
 
@@ -50,29 +65,28 @@ final class SimulatedCluster {
           new NodeConfig(
               name,
               "simulated",
-              coordinates ? EnumSet.allOf(Role.class) : EnumSet.of(Role.WORKER, Role.GATEWAY),
+              shape.roles(coordinates),
               Path.of("unused"),
               name + ":1",
               name + ":1",
               InetSocketAddress.createUnresolved("unused", 0),
               coordinators,
               Set.of(),
-              name.name(),
+              shape.machine(names.indexOf(name)),
               "",
               2,
               1 << 28,
-              shape.shards(), nodes, shape.groupedFrom(),
+              shape.shards(),
+              shape.perMachine() > 1 ? nodes - COORDINATORS : nodes,
+              shape.groupedFrom(),
               null);
       SimulatedNode node =
           simulation.addNode(
               name,
               platform ->
-                  sessions.put(
-                      name,
-                      new Session(
-                          Roles.start(config, platform, new LogConnectors(logs, platform.clock()))
-                              .orElseThrow(),
-                          platform.newLoop("session"))));
+                  Roles.start(config, platform, new LogConnectors(logs, platform.clock()))
+                      .ifPresent(gateway ->
+                          sessions.put(name, new Session(gateway, platform.newLoop("session")))));
       if (coordinates) {
         ReplicatedLogs.create(node.disk().root(), List.copyOf(coordinators.keySet()));
       }

@@ -174,7 +174,7 @@ public final class LocalCluster implements AutoCloseable {
         node.get("roles").valueStream().map(JsonNode::asString).toList(),
         node.get("pid").isNull() ? OptionalLong.empty() : OptionalLong.of(node.get("pid").asLong()),
         Path.of(node.get("data_dir").asString()),
-        node.get("sql_port").asInt(),
+        node.get("sql_port").asInt(0),
         Path.of(node.get("log_file").asString()));
   }
 }

@@ -2,8 +2,6 @@ package io.tidemark.worker;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.worker.status.StatusReports;
-import io.tidemark.worker.status.Uplink;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.EpochPlan;
@@ -24,7 +22,6 @@ import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.Store;
 import io.tidemark.storage.Stores;
-import io.tidemark.storage.Usage;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import io.tidemark.worker.copies.Copies;
@@ -32,11 +29,12 @@ import io.tidemark.worker.copies.CopyMessage;
 import io.tidemark.worker.copies.Transfers;
 import io.tidemark.worker.epochs.Rehearsal;
 import io.tidemark.worker.sources.Intake;
+import io.tidemark.worker.status.StatusReports;
+import io.tidemark.worker.status.Uplink;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -60,14 +58,14 @@ public final class Worker {
 
   private final Platform platform;
   private final Network network;
-  
+
   private final Connectors connectors;
   private final Supplier<Store> storeOpener;
   private final Loop control;
   private final Loop copyLoop;
   private final List<Lane> lanes;
   private final Uplink uplink;
- private final StatusReports reports;
+  private final StatusReports reports;
   private final ShardRequests requests = Requests.create();
   private final RandomGenerator random;
   private final RandomGenerator copyRandom;
@@ -79,7 +77,7 @@ public final class Worker {
   private List<ToCoordinator.Holding> durable = List.of();
   private @Nullable String fault;
   private long incarnation;
-  
+
   private boolean rehearsing;
   private boolean warm;
 
@@ -99,14 +97,15 @@ public final class Worker {
   private Worker(Platform platform, Settings settings, Connectors connectors) {
     this.platform = platform;
     this.network = platform.network();
-    
+
     this.connectors = connectors;
     storeOpener = Stores.opener(platform, settings.storeBytes());
     control = platform.newLoop("worker");
     copyLoop = platform.newLoop("copy");
     Utilisation utilisation = new Utilisation(platform.clock());
- uplink = new Uplink(platform, control, settings::coordinators);
- reports = new StatusReports(platform.clock(), control, uplink, settings, utilisation, this::standing);
+    uplink = new Uplink(platform, control, settings::coordinators);
+    reports =
+        new StatusReports(platform.clock(), control, uplink, settings, utilisation, this::standing);
     lanes =
         IntStream.range(0, settings.lanes())
             .mapToObj(i ->
@@ -193,14 +192,15 @@ public final class Worker {
     }
   }
 
-  private void receive(NodeId from, ToWorker message) { switch (message) {
- case ToWorker.Relay request -> uplink.relay(request);
- case ToWorker.Relayed relayed -> receive(from, uplink.open(from, relayed));
- case ToWorker.Report report -> uplink.gather(from, report);
- case ToWorker.Probe _ -> {
-   uplink.bypassRelay();
-   reports.changed();
- }
+  private void receive(NodeId from, ToWorker message) {
+    switch (message) {
+      case ToWorker.Relay request -> uplink.relay(request);
+      case ToWorker.Relayed relayed -> receive(from, uplink.open(from, relayed));
+      case ToWorker.Report report -> uplink.gather(from, report);
+      case ToWorker.Probe _ -> {
+        uplink.bypassRelay();
+        reports.changed();
+      }
 
       case ToWorker.Assign(var changes) -> place(PlacementChange.apply(placement, changes));
       case ToWorker.Rehearse(EpochPlan plan) -> rehearse(plan);
@@ -296,15 +296,25 @@ public final class Worker {
         copies.tick();
       }
     });
-}
+  }
 
-  private StatusReports.@Nullable Standing standing() { if (store == null && fault == null) { return null; }
+  private StatusReports.@Nullable Standing standing() {
+    if (store == null && fault == null) {
+      return null;
+    }
     Generation current = generation;
     Copies copies = current == null ? null : current.copies();
     if (copies != null) {
       durable = copies.durable();
     }
-    return new StatusReports.Standing(incarnation, store, fault, !warm, placement, durable, current == null ? ToCoordinator.Work.idle(0, List.of()) : current.work());
+    return new StatusReports.Standing(
+        incarnation,
+        store,
+        fault,
+        !warm,
+        placement,
+        durable,
+        current == null ? ToCoordinator.Work.idle(0, List.of()) : current.work());
   }
 
   private void abandonGeneration(RuntimeException cause) {

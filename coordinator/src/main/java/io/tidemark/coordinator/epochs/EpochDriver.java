@@ -1,13 +1,9 @@
 package io.tidemark.coordinator.epochs;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import java.util.Set;
-import io.tidemark.protocol.ToCoordinator.Wait;
-import io.tidemark.protocol.Tempo;
-import io.tidemark.coordinator.placement.CopyIndex;
+
 import io.tidemark.coordinator.Broadcast;
+import io.tidemark.coordinator.placement.CopyIndex;
 import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.LogRecord;
@@ -16,42 +12,41 @@ import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.Tempo;
+import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.protocol.ToCoordinator.Work;
 import io.tidemark.protocol.ToWorker;
-import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
-import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives one generation: sends barriers, and commits each epoch once every member has sealed it and
  * every in-sync copy has it on disk. A generation has one driver ever, so an epoch has one plan.
  */
 public final class EpochDriver {
-  
 
   /** The shortest epoch, used while a write or DDL waits. */
   private static final long HURRIED_NANOS = Duration.ofMillis(15).toNanos();
 
-  
   private static final int MAX_IN_FLIGHT = 3;
 
   private final Clock clock;
   private final Broadcast broadcast;
- private final Tempo tempo;
- private final RollCall sealing = new RollCall();
- private final RollCall storing = new RollCall();
+  private final Tempo tempo;
+  private final RollCall sealing = new RollCall();
+  private final RollCall storing = new RollCall();
   private final ClusterState state;
   private final Workers workers;
   private final SourceWatch watch;
@@ -72,9 +67,8 @@ public final class EpochDriver {
   private boolean lastClosed;
 
   /** Where the driver's records go, and whose copies they wait for. */
- public interface Commits {
- CopyIndex copies();
-
+  public interface Commits {
+    CopyIndex copies();
 
     void commit(Stamp predecessor, CommittedEpoch epoch);
 
@@ -87,9 +81,9 @@ public final class EpochDriver {
     final long openedNanos;
     long closedNanos;
     long timeMicros;
-    
-/** Empty until all members have sealed it. */
-List<EpochResult> results = List.of();
+
+    /** Empty until all members have sealed it. */
+    List<EpochResult> results = List.of();
 
     Epoch(EpochPlanner.Planned planned, ToWorker.Barrier opener, long openedNanos) {
       this.planned = planned;
@@ -105,12 +99,14 @@ List<EpochResult> results = List.of();
   public EpochDriver(
       Platform platform,
       ClusterState state,
-      Workers workers, Broadcast broadcast, SourceWatch watch,
+      Workers workers,
+      Broadcast broadcast,
+      SourceWatch watch,
       Pacing pacing,
       Commits commits) {
     this.clock = platform.clock();
     this.broadcast = broadcast;
- tempo = state.placement().grid().tempo();
+    tempo = state.placement().grid().tempo();
     this.state = state;
     this.workers = workers;
     this.watch = watch;
@@ -210,7 +206,7 @@ List<EpochResult> results = List.of();
     if (lastClosed) {
       return false;
     }
-if (ageNanos >= tempo.epoch().toNanos() * pacing.stretch()) {
+    if (ageNanos >= tempo.epoch().toNanos() * pacing.stretch()) {
       return inFlight < MAX_IN_FLIGHT;
     }
     return inFlight == 0 && ageNanos >= HURRIED_NANOS && isAwaited(open);
@@ -221,7 +217,7 @@ if (ageNanos >= tempo.epoch().toNanos() * pacing.stretch()) {
         || open.planned.catalog().version() != proposed.catalogVersion()
         || open.planned.plan().loads().stream().anyMatch(load -> load.to() > load.from())
         || workers.areWritesWaiting(generation);
- }
+  }
 
   private void sendBarrier() {
     timeMicros = Math.max(timeMicros + 1, clock.wallMillis() * 1000);
@@ -261,7 +257,10 @@ if (ageNanos >= tempo.epoch().toNanos() * pacing.stretch()) {
       if (resentNanos - epoch.openedNanos > tempo.resend().toNanos()) {
         broadcast.send(
             state.placement().memberNodes().stream()
-                .filter(node -> workers.work(node, generation) instanceof Work work && work.opened() < epoch.number())
+                .filter(node -> {
+                  Work work = workers.work(node, generation);
+                  return work != null && work.opened() < epoch.number();
+                })
                 .toList(),
             epoch.opener);
       }
@@ -274,16 +273,19 @@ if (ageNanos >= tempo.epoch().toNanos() * pacing.stretch()) {
       if (!sealing.allMatch(members, member -> result(member, epoch) != null)) {
         return false;
       }
-      epoch.results = members.stream().map(member -> requireNonNull(result(member, epoch))).toList();
+      epoch.results =
+          members.stream().map(member -> requireNonNull(result(member, epoch))).toList();
       pacing.observe(
           epoch.closedNanos,
-          clock.nanos(), epoch.results.stream().mapToInt(EpochResult::mostEvents).max().orElse(0),
+          clock.nanos(),
+          epoch.results.stream().mapToInt(EpochResult::mostEvents).max().orElse(0),
           epoch.planned.plan());
     }
-if (commits.copies().lacksCopies() || !allHaveStored()) {
+    if (commits.copies().lacksCopies() || !allHaveStored()) {
       return false;
     }
-    EpochSummary summary = new EpochSummary(epoch.planned, epoch.timeMicros, epoch.results, proposed);
+    EpochSummary summary =
+        new EpochSummary(epoch.planned, epoch.timeMicros, epoch.results, proposed);
     CommittedEpoch next = summary.toCommit(watch, clock.wallMillis());
     commits.commit(proposed.stamp(), next);
     proposed = next;
@@ -297,7 +299,10 @@ if (commits.copies().lacksCopies() || !allHaveStored()) {
     Work work = workers.work(member.node(), generation);
     return work == null
         ? null
-        : work.results().stream().filter(result -> result.epoch() == epoch.number()).findAny().orElse(null);
+        : work.results().stream()
+            .filter(result -> result.epoch() == epoch.number())
+            .findAny()
+            .orElse(null);
   }
 
   private void reportFailure(Catalog catalog, EpochResult.Reading reading) {

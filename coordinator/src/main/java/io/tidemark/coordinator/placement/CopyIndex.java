@@ -17,8 +17,8 @@ public final class CopyIndex {
   private final SortedMap<NodeId, BitSet> inSync = new TreeMap<>();
   private final SortedSet<NodeId> homeNodes = new TreeSet<>();
   private final BitSet unsettled = new BitSet();
- private final List<NodeId> inSyncNodes;
- private final boolean lacksCopies;
+  private final List<NodeId> inSyncNodes;
+  private final boolean lacksCopies;
 
   CopyIndex(Placement placement) {
     version = placement.version();
@@ -32,9 +32,12 @@ public final class CopyIndex {
       unsettled.set(
           shard,
           copies.inSync().size() != copies.homes().size()
-              || !copies.inSync().containsAll(copies.homes())); }
- inSyncNodes = List.copyOf(inSync.keySet());
- lacksCopies = placement.shards().stream().anyMatch(shard -> shard.inSync().size() < placement.minCopies());
+              || !copies.inSync().containsAll(copies.homes()));
+    }
+    inSyncNodes = List.copyOf(inSync.keySet());
+    lacksCopies =
+        placement.shards().stream()
+            .anyMatch(shard -> shard.inSync().size() < placement.minCopies());
   }
 
   long version() {
@@ -51,13 +54,19 @@ public final class CopyIndex {
   }
 
   /** Returns the shards of which each node has a copy in sync. */
-  public SortedMap<NodeId, BitSet> inSync() { return inSync; }
+  public SortedMap<NodeId, BitSet> inSync() {
+    return inSync;
+  }
 
   /** Returns the nodes that commits wait for. */
-  public List<NodeId> inSyncNodes() { return inSyncNodes; }
+  public List<NodeId> inSyncNodes() {
+    return inSyncNodes;
+  }
 
   /** Returns whether some shard has too few copies in sync for a commit. */
-  public boolean lacksCopies() { return lacksCopies; }
+  public boolean lacksCopies() {
+    return lacksCopies;
+  }
 
   /** Returns the shards whose copies in sync are not exactly those at their homes. */
   BitSet unsettled() {

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.placement;
 
-import java.util.Comparator;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Placement.Member;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +20,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -227,7 +226,9 @@ public final class Supervisor {
         old.lineage(),
         old.members(),
         addresses,
-        minCopies(old, shards), shards, old.grid());
+        minCopies(old, shards),
+        shards,
+        old.grid());
   }
 
   private ShardPlacement adjust(
@@ -273,9 +274,15 @@ public final class Supervisor {
               .formatted(formation.workers(), up.size());
       return null;
     }
+    List<List<NodeId>> homes =
+        rehoming.spread(Collections.nCopies(formation.shards(), List.of()), up);
+    // All are cold alike, so all lead from the start.
+    List<NodeId> leaders =
+        Leaders.choose(
+            homes.stream().map(List::getFirst).toList(), homes, balance::weight, balance::cost);
     List<ShardPlacement> shards =
-        rehoming.spread(Collections.nCopies(formation.shards(), List.of()), up).stream()
-            .map(homes -> new ShardPlacement(homes.getFirst(), homes, homes))
+        IntStream.range(0, homes.size())
+            .mapToObj(i -> new ShardPlacement(leaders.get(i), homes.get(i), homes.get(i)))
             .toList();
     return nextGeneration(Placement.NONE, Stamp.ORIGIN, shards);
   }
@@ -300,7 +307,15 @@ public final class Supervisor {
         old.lineage().then(generation, base.epoch()),
         members,
         addresses(old),
-        minCopies(old, shards), shards, old.grid().next(members.stream().map(Member::node).sorted(Comparator.comparing(node -> workers.status(node).machine())).toList(), formation.groupedFrom()));
+        minCopies(old, shards),
+        shards,
+        old.grid()
+            .next(
+                members.stream()
+                    .map(Member::node)
+                    .sorted(Comparator.comparing(node -> workers.status(node).machine()))
+                    .toList(),
+                formation.groupedFrom()));
   }
 
   /**

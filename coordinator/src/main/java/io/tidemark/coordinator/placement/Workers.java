@@ -2,10 +2,8 @@ package io.tidemark.coordinator.placement;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.TreeSet;
-import java.util.SortedSet;
-import io.tidemark.protocol.Tempo;
 import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.Tempo;
 import io.tidemark.protocol.ToCoordinator.Holding;
 import io.tidemark.protocol.ToCoordinator.Strain;
 import io.tidemark.protocol.ToCoordinator.Work;
@@ -20,8 +18,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +39,9 @@ public final class Workers {
   private final Clock clock;
   private final Network network;
   private final Map<NodeId, Heard> heard = new HashMap<>();
- private final SortedSet<NodeId> known = new TreeSet<>();
- private @Nullable NodeId sequencer;
- private Tempo tempo = Tempo.DIRECT;
+  private final SortedSet<NodeId> known = new TreeSet<>();
+  private @Nullable NodeId sequencer;
+  private Tempo tempo = Tempo.DIRECT;
 
   private record Heard(WorkerStatus status, boolean direct, long atNanos, long lenientUntilNanos) {}
 
@@ -65,16 +63,18 @@ public final class Workers {
   public void accept(NodeId node, WorkerStatus status, boolean direct) {
     Heard last = heard.get(node);
     long now = clock.nanos();
- sequencer = status.work().writesWaiting() ? node : sequencer;
+    sequencer = status.work().writesWaiting() ? node : sequencer;
     if (last == null || last.status.incarnation() != status.incarnation()) {
       heard.put(node, new Heard(status, direct, now, now));
- known.add(node);
+      known.add(node);
     } else if (last.status.sequence() < status.sequence()) {
       long silentNanos = now - last.atNanos;
-      boolean wasOnlyLate = silentNanos >= tempo.silence().toNanos() && silentNanos < FALSE_ALARM_NANOS;
+      boolean wasOnlyLate =
+          silentNanos >= tempo.silence().toNanos() && silentNanos < FALSE_ALARM_NANOS;
       heard.put(
           node,
-          new Heard(status, direct, now, wasOnlyLate ? now + LENIENT_FOR_NANOS : last.lenientUntilNanos));
+          new Heard(
+              status, direct, now, wasOnlyLate ? now + LENIENT_FOR_NANOS : last.lenientUntilNanos));
     }
   }
 
@@ -82,7 +82,10 @@ public final class Workers {
   public void excuse(long nanos) {
     heard.replaceAll((_, last) ->
         new Heard(
-            last.status, last.direct, Math.min(clock.nanos(), last.atNanos + nanos), last.lenientUntilNanos));
+            last.status,
+            last.direct,
+            Math.min(clock.nanos(), last.atNanos + nanos),
+            last.lenientUntilNanos));
   }
 
   public Set<NodeId> known() {
@@ -100,8 +103,11 @@ public final class Workers {
     }
     long silentNanos = clock.nanos() - last.atNanos;
     long limitNanos =
-        last.atNanos - last.lenientUntilNanos < 0 ? LENIENT_SILENCE_NANOS : tempo.silence().toNanos();
-    // One that has missed a few heartbeats and takes no connections has died, and is not waited for.
+        last.atNanos - last.lenientUntilNanos < 0
+            ? LENIENT_SILENCE_NANOS
+            : tempo.silence().toNanos();
+    // One that has missed a few heartbeats and takes no connections has died, and is not waited
+    // for.
     return silentNanos < tempo.late().toNanos() + tempo.check().toNanos() * 3 / 2
         || (silentNanos < limitNanos && !network.isUnreachable(node, Channel.WORKER));
   }
@@ -157,7 +163,8 @@ public final class Workers {
 
   /** Returns whether users' writes wait for the next barrier. */
   public boolean areWritesWaiting(long generation) {
-    return sequencer != null && work(sequencer, generation) instanceof Work work && work.writesWaiting();
+    Work work = sequencer == null ? null : work(sequencer, generation);
+    return work != null && work.writesWaiting();
   }
 
   /** Returns the shards that the node has shown to hold on disk through an epoch. */

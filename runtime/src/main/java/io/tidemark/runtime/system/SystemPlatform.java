@@ -124,9 +124,12 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   }
 
   @Override
-  public Loop newLoop(String name) { return newLoop(name, () -> {}); }
+  public Loop newLoop(String name) {
+    return newLoop(name, () -> {});
+  }
 
- private Loop newLoop(String name, Runnable setUp) { var loop = new ThreadLoop(name, setUp, this::halt);
+  private Loop newLoop(String name, Runnable setUp) {
+    var loop = new ThreadLoop(name, setUp, this::halt);
     loops.add(loop);
     return loop;
   }

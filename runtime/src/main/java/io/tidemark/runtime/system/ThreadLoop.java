@@ -1,12 +1,12 @@
 package io.tidemark.runtime.system;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Loop;
 import java.time.Duration;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -25,7 +25,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private final Consumer<Throwable> onFailure;
   private final Thread thread;
   private final AtomicBoolean started = new AtomicBoolean();
- private long timersAdded;
+  private long timersAdded;
   private volatile boolean idle;
   private volatile boolean closed;
 
@@ -40,7 +40,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     this.onFailure = onFailure;
     thread =
         Thread.ofPlatform().name(name).daemon().stackSize(Codec.STACK_BYTES).unstarted(this::run);
-    }
+  }
 
   @Override
   public void execute(Runnable task) {
@@ -49,7 +49,11 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     }
     tasks.add(task);
     if (idle) {
-      LockSupport.unpark(thread); } else if (!started.get() && started.compareAndSet(false, true)) { thread.start(); } }
+      LockSupport.unpark(thread);
+    } else if (!started.get() && started.compareAndSet(false, true)) {
+      thread.start();
+    }
+  }
 
   @Override
   public void schedule(Duration delay, Runnable task) {

@@ -73,7 +73,7 @@ final class ClusterCommand {
         names = "--shards",
         paramLabel = "N",
         converter = Positive.class,
-        description = "The number of shards. Default: 256.")
+        description = "The number of shards. Default: 256, or 4 for each node if that is more.")
     @Nullable Integer shards;
 
     @Option(
@@ -116,7 +116,7 @@ final class ClusterCommand {
           count,
           Objects.requireNonNullElse(basePort, ClusterDescription.DEFAULT_BASE_PORT),
           Objects.requireNonNullElse(memoryBytes, share),
-          Objects.requireNonNullElse(shards, ClusterDescription.DEFAULT_SHARDS),
+          Objects.requireNonNullElse(shards, ClusterDescription.defaultShards(count)),
           credentialsOr(null));
     }
 
@@ -179,7 +179,7 @@ final class ClusterCommand {
             node.name(),
             String.join(",", node.roles()),
             Objects.toString(node.pid(), "-"),
-            node.sqlPort(),
+            Objects.toString(node.sqlPort(), "-"),
             node.dataDir());
       }
     }

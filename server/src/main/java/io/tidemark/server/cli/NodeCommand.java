@@ -147,20 +147,25 @@ final class NodeCommand implements Callable<Integer> {
       names = "--grouped-from",
       paramLabel = "N",
       converter = Positive.class,
-      description = "From this many workers on, they talk through groups. Default: ${DEFAULT-VALUE}.")
+      description =
+          "From this many workers on, they talk through groups. Default: ${DEFAULT-VALUE}.")
   int groupedFrom = Grid.GROUPED_FROM;
 
   @Override
   public Integer call() throws Exception {
+    Node node = start();
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  Node start() {
     NodeConfig config = config();
     if (createCluster) {
       checkCanCreate(config);
       Node.format(config);
     }
-    Node node = Node.start(config);
-    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
-    Thread.currentThread().join();
-    return 0;
+    return Node.start(config);
   }
 
   private NodeConfig config() {
@@ -182,7 +187,8 @@ final class NodeCommand implements Callable<Integer> {
         lanes,
         memoryBytes,
         shards,
-        Objects.requireNonNullElse(workers, addresses.size()), groupedFrom,
+        Objects.requireNonNullElse(workers, addresses.size()),
+        groupedFrom,
         credentials == null ? null : new Credentials(credentials.toAbsolutePath()));
   }
 

@@ -12,6 +12,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
+      PrepareCommand.class,
       CredentialsCommand.class
     },
     footer = {

@@ -1,5 +1,7 @@
 package io.tidemark.server.demo;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.server.local.ClusterDescription;
 import io.tidemark.server.local.LocalSql;
 import io.tidemark.server.local.NodeStatus;
@@ -65,7 +67,8 @@ final class Dashboard {
     boolean terminal =
         Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
     screen.append(terminal ? CLEAR_SCREEN : "\n");
-    try (Connection connection = LocalSql.connect(nodes.get(gateway).sqlPort(), QUERY_TIMEOUT);
+    try (Connection connection =
+            LocalSql.connect(requireNonNull(nodes.get(gateway).sqlPort()), QUERY_TIMEOUT);
         var statement = connection.createStatement()) {
       connection.setAutoCommit(false);
       for (Panel panel : PANELS) {

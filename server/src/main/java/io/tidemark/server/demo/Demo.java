@@ -1,30 +1,22 @@
 package io.tidemark.server.demo;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.server.local.ClusterDescription;
 import io.tidemark.server.local.ClusterFolder;
 import io.tidemark.server.local.CommandFailure;
 import io.tidemark.server.local.LocalSql;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Comparator;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A throw-away cluster that runs the Marrowgate example on generated events. */
 public final class Demo {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration REFRESH = Duration.ofSeconds(1);
-  private static final Pattern KAFKA_OPTIONS =
-      Pattern.compile("WITH \\(connector = 'kafka'.*topic = ('\\w+').*\\)");
 
   private final ClusterDescription cluster;
   private final int eventsPerSecond;
@@ -45,32 +37,18 @@ public final class Demo {
     folder.create(cluster);
     folder.startMissingNodes(START_TIMEOUT);
     System.out.println("Creating Marrowgate's sources and views");
-    try (Connection connection = LocalSql.connect(cluster.basePort(), START_TIMEOUT);
-        var statement = connection.createStatement()) {
-      statement.execute(generatedSources());
-      statement.execute(resource("views.sql"));
+    try (Connection connection = LocalSql.connect(cluster.basePort(), START_TIMEOUT)) {
+      DemoPipelines.create(connection, eventsPerSecond);
     } catch (SQLException e) {
       throw new CommandFailure("cannot create the pipelines: " + e.getMessage());
     }
-    Dashboard dashboard = new Dashboard(cluster, folder.status());
+    Dashboard dashboard =
+        new Dashboard(
+            cluster, folder.status().stream().filter(node -> node.sqlPort() != null).toList());
     long start = System.nanoTime();
     while (System.nanoTime() - start < duration.toNanos()) {
       Thread.sleep(REFRESH);
       dashboard.show();
-    }
-  }
-
-  /** Returns the example's sources with the built-in generator in Kafka's place. */
-  private String generatedSources() throws IOException {
-    String options =
-        "WITH (connector = 'marketplace', stream = $1, rate = '%d', start = '%s')"
-            .formatted(eventsPerSecond, Instant.now());
-    return KAFKA_OPTIONS.matcher(resource("sources.sql")).replaceAll(options);
-  }
-
-  private static String resource(String name) throws IOException {
-    try (InputStream in = requireNonNull(Demo.class.getResourceAsStream(name), name)) {
-      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
     }
   }
 

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that it takes to start a local cluster's nodes again.
  *
- * @param memoryBytes the budget of each node
+ * @param memoryBytes the budget of each node. Those of a large cluster that do not work get at
+ *     least 2 GiB.
  * @param credentials their folder, or null if the cluster has none
  */
 public record ClusterDescription(
@@ -34,6 +35,10 @@ public record ClusterDescription(
   static final String HOST = "127.0.0.1";
   private static final int COORDINATORS = 3;
   private static final int PORTS_PER_NODE = 10;
+  private static final int LARGE_FROM_NODES = 17;
+  private static final int NODES_PER_GATEWAY = 50;
+  private static final int SHARDS_PER_NODE = 4;
+  private static final long SERVER_BYTES = 2L << 30;
 
   public ClusterDescription {
     if (basePort + (long) PORTS_PER_NODE * nodes > 65535) {
@@ -45,6 +50,15 @@ public record ClusterDescription(
   /** Returns the roles of a node that is not told which to take. */
   public static Set<Role> usualRoles(boolean coordinator) {
     return coordinator ? EnumSet.allOf(Role.class) : EnumSet.of(Role.WORKER, Role.GATEWAY);
+  }
+
+  public static int defaultShards(int nodes) {
+    return Math.max(DEFAULT_SHARDS, SHARDS_PER_NODE * nodes);
+  }
+
+  /** In a large cluster the first few nodes coordinate and serve, and the others only work. */
+  boolean isLarge() {
+    return nodes >= LARGE_FROM_NODES;
   }
 
   public String psqlCommand() {
@@ -65,10 +79,15 @@ public record ClusterDescription(
       coordinators.put(name(i), peerAddress(i));
     }
     NodeId name = name(index);
+    int servers = isLarge() ? Math.max(COORDINATORS, nodes / NODES_PER_GATEWAY) : 0;
+    Set<Role> roles = usualRoles(coordinators.containsKey(name));
+    if (isLarge()) {
+      roles.remove(index < servers ? Role.WORKER : Role.GATEWAY);
+    }
     return new NodeConfig(
         name,
         clusterId,
-        usualRoles(coordinators.containsKey(name)),
+        roles,
         folder.resolve(name.name()),
         peerAddress(index),
         peerAddress(index),
@@ -79,8 +98,10 @@ public record ClusterDescription(
         name.name(),
         "",
         Math.ceilDiv(Runtime.getRuntime().availableProcessors(), nodes),
-        memoryBytes,
-        shards, nodes, Grid.GROUPED_FROM,
+        index < servers ? Math.max(memoryBytes, SERVER_BYTES) : memoryBytes,
+        shards,
+        nodes - servers,
+        Grid.GROUPED_FROM,
         credentials == null ? null : new Credentials(Path.of(credentials)));
   }
 

@@ -98,6 +98,14 @@ public final class ClusterFolder {
     for (NodeProcess node : missing) {
       node.checkPortsAreFree();
     }
+    if (description().isLarge()) {
+      // Without the cache of classes the nodes only start more slowly, so a failure is just logged.
+      new ProcessBuilder(NodeProcess.launcher(), "prepare")
+          .redirectErrorStream(true)
+          .redirectOutput(root.resolve("prepare.log").toFile())
+          .start()
+          .waitFor();
+    }
     Map<NodeProcess, Process> started = new LinkedHashMap<>();
     for (NodeProcess node : missing) {
       started.put(node, node.start());

@@ -1,5 +1,6 @@
 package io.tidemark.server.local;
 
+import io.tidemark.protocol.Role;
 import io.tidemark.server.node.NodeConfig;
 import java.io.File;
 import java.io.IOException;
@@ -22,6 +23,10 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
 
   int sqlPort() {
     return config.sqlAddress().getPort();
+  }
+
+  boolean servesSql() {
+    return config.roles().contains(Role.GATEWAY);
   }
 
   Path logFile() {
@@ -52,7 +57,7 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
         roleNames(),
         running().map(ProcessHandle::pid).orElse(null),
         config.dataDir().toString(),
-        sqlPort(),
+        servesSql() ? sqlPort() : null,
         logFile().toString());
   }
 
@@ -87,7 +92,7 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
     Files.createDirectories(pidFile().getParent());
     List<String> command = new ArrayList<>();
     command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
-    command.add(Path.of(System.getProperty("tidemark.home"), "bin", "tidemark").toString());
+    command.add(launcher());
     command.add("node");
     command.addAll(identity());
     command.addAll(settings());
@@ -103,6 +108,10 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
             .start();
     Files.writeString(pidFile(), process.pid() + "\n");
     return process;
+  }
+
+  static String launcher() {
+    return Path.of(System.getProperty("tidemark.home"), "bin", "tidemark").toString();
   }
 
   private List<String> identity() {

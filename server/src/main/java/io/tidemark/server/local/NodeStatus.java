@@ -14,5 +14,5 @@ public record NodeStatus(
     List<String> roles,
     @Nullable Long pid,
     @JsonProperty("data_dir") String dataDir,
-    @JsonProperty("sql_port") int sqlPort,
+    @JsonProperty("sql_port") @Nullable Integer sqlPort,
     @JsonProperty("log_file") String logFile) {}

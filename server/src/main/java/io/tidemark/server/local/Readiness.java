@@ -20,7 +20,7 @@ final class Readiness {
   static void await(Map<NodeProcess, Process> started, Duration timeout)
       throws IOException, InterruptedException {
     long start = System.nanoTime();
-    for (NodeProcess node : started.keySet()) {
+    for (NodeProcess node : started.keySet().stream().filter(NodeProcess::servesSql).toList()) {
       for (Optional<String> obstacle = probe(node); obstacle.isPresent(); obstacle = probe(node)) {
         checkNoneExited(started);
         if (System.nanoTime() - start > timeout.toNanos()) {

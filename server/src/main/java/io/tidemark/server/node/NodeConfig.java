@@ -40,5 +40,6 @@ public record NodeConfig(
     int lanes,
     long memoryBytes,
     int shards,
-    int workers, int groupedFrom,
+    int workers,
+    int groupedFrom,
     @Nullable Credentials credentials) {}

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Epoch {
   final EpochPlan plan;
   final Program program;
-  
+
   final List<EpochResult.Reading> readings = new ArrayList<>();
   final List<ViewError> errors = new ArrayList<>();
   int mostEvents;
@@ -28,10 +28,10 @@ final class Epoch {
   /** How many lanes have yet to finish that stage. */
   int lanesBusy;
 
-  Epoch(EpochPlan plan, Program program,  int lanes) {
+  Epoch(EpochPlan plan, Program program, int lanes) {
     this.plan = plan;
     this.program = program;
-    
+
     this.lanesBusy = lanes;
   }
 

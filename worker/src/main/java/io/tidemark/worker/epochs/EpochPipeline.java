@@ -2,8 +2,6 @@ package io.tidemark.worker.epochs;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.worker.exchange.Routes;
-import io.tidemark.worker.exchange.Exchange;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
@@ -19,6 +17,8 @@ import io.tidemark.types.Stamp;
 import io.tidemark.worker.DataMessage;
 import io.tidemark.worker.Tenure;
 import io.tidemark.worker.WorkerContext;
+import io.tidemark.worker.exchange.Exchange;
+import io.tidemark.worker.exchange.Routes;
 import io.tidemark.worker.sources.Share;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -89,7 +89,7 @@ public final class EpochPipeline {
   }
 
   public void receive(NodeId sender, DataMessage.Exchanged message) {
- exchange(message.stamp()).receive(sender, message);
+    exchange(message.stamp()).receive(sender, message);
     advance();
   }
 
@@ -153,7 +153,8 @@ public final class EpochPipeline {
   }
 
   private Exchange exchange(Stamp stamp) {
- return exchanges.computeIfAbsent(stamp.epoch(), _ -> new Exchange(context.network(), hops, stamp));
+    return exchanges.computeIfAbsent(
+        stamp.epoch(), _ -> new Exchange(context.network(), hops, stamp));
   }
 
   private void open(ToWorker.Barrier barrier) {
@@ -166,9 +167,7 @@ public final class EpochPipeline {
         plan.catalog() == null
             ? requireNonNull(closing).program
             : new Program(plan.catalog(), placement.shards().size(), pumps.size());
-    Epoch epoch =
-        new Epoch(
-            plan, program,  pumps.size());
+    Epoch epoch = new Epoch(plan, program, pumps.size());
     epochs.add(epoch);
     opened = plan.stamp().epoch();
     pumps.forEach(pump -> pump.turn(epoch));
@@ -177,9 +176,7 @@ public final class EpochPipeline {
   /** Starts the oldest epoch's next stage if all its input is here. */
   private void advance() {
     Epoch epoch = epochs.peekFirst();
-    if (epoch == null
-        || epoch.lanesBusy > 0
-        || !exchange(epoch.stamp()).isComplete(epoch.stage)) {
+    if (epoch == null || epoch.lanesBusy > 0 || !exchange(epoch.stamp()).isComplete(epoch.stage)) {
       return;
     }
     epoch.stage++;
@@ -194,7 +191,7 @@ public final class EpochPipeline {
             parcels,
             epoch.stage == 1 ? writes.take(epoch.stamp().epoch()) : null);
     epoch.run = run;
-    
+
     epoch.lanesBusy = pumps.size();
     Tenure tenure = context.tenure();
     for (int i = 0; i < pumps.size(); i++) {
@@ -212,7 +209,9 @@ public final class EpochPipeline {
   }
 
   private void collect(Epoch epoch, Dataflow.Output output) {
- if (!output.parcels().isEmpty()) { exchange(epoch.stamp()).add(epoch.stage, output.parcels()); }
+    if (!output.parcels().isEmpty()) {
+      exchange(epoch.stamp()).add(epoch.stage, output.parcels());
+    }
     epoch.errors.addAll(output.errors());
   }
 
@@ -237,13 +236,15 @@ public final class EpochPipeline {
     @Override
     public void produced(Epoch epoch, Dataflow.Output output) {
       collect(epoch, output);
- exchange(epoch.stamp()).flush(0);
+      exchange(epoch.stamp()).flush(0);
     }
 
     @Override
     public void reachedBarrier(
         Epoch epoch, Dataflow.Output output, List<EpochResult.Reading> readings, int events) {
-      readings.stream().filter(reading -> !reading.offsets().isEmpty() || reading.failure() != null).forEach(epoch.readings::add);
+      readings.stream()
+          .filter(reading -> !reading.offsets().isEmpty() || reading.failure() != null)
+          .forEach(epoch.readings::add);
       epoch.mostEvents = Math.max(epoch.mostEvents, events);
       finishLane(epoch, output);
     }

@@ -30,6 +30,7 @@ final class SourcePump {
   private final Share share;
   private final Listener listener;
   private @Nullable Epoch open;
+  private boolean stepping;
   private int events;
   private long refreshedNanos;
   private volatile SortedMap<RelationId, Long> oldestUnreadMillis = Collections.emptySortedMap();
@@ -54,9 +55,7 @@ final class SourcePump {
   void turn(Epoch next) {
     runOnLane(() -> {
       Epoch closing = open;
-      if (closing == null) {
-        runOnLane(this::step);
-      } else {
+      if (closing != null) {
         Dataflow.Output output = closing.program.forSources(share.lane()).flush();
         List<EpochResult.Reading> readings = lane.intake().readings();
         int read = events;
@@ -66,6 +65,10 @@ final class SourcePump {
       events = 0;
       lane.intake()
           .open(next.plan, next.program.catalog(), next.program.plan()::columnsRead, share);
+      if (!stepping) {
+        stepping = true;
+        runOnLane(this::step);
+      }
     });
   }
 
@@ -79,6 +82,11 @@ final class SourcePump {
   }
 
   private void step() {
+    if (!lane.intake().hasPartitions()) {
+      stepping = false;
+      oldestUnreadMillis = lane.intake().oldestUnreadMillis();
+      return;
+    }
     Epoch epoch = requireNonNull(open);
     Dataflow dataflow = epoch.program.forSources(share.lane());
     int read =

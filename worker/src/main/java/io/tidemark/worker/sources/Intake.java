@@ -29,6 +29,7 @@ public final class Intake {
   private final Clock clock;
   private final SortedMap<RelationId, SourceIntake> sources = new TreeMap<>();
   private long generation = -1;
+  private boolean hasPartitions;
 
   public Intake(Connectors connectors, Clock clock) {
     this.connectors = connectors;
@@ -41,17 +42,15 @@ public final class Intake {
     boolean rewinds = plan.stamp().generation() != generation;
     generation = plan.stamp().generation();
     retain(plan.feeds().stream().map(EpochPlan.Feed::source).collect(Collectors.toSet()));
+    hasPartitions = false;
     for (EpochPlan.Feed feed : plan.feeds()) {
+      int[] partitions = share.partitions(feed.source(), feed.starts().length);
+      hasPartitions |= partitions.length > 0;
       sources
           .computeIfAbsent(
               feed.source(),
               id -> new SourceIntake(connectors, clock, (Relation.Source) catalog.get(id)))
-          .open(
-              feed,
-              catalog,
-              columnsRead.apply(feed.source()),
-              share.partitions(feed.source(), feed.starts().length),
-              rewinds);
+          .open(feed, catalog, columnsRead.apply(feed.source()), partitions, rewinds);
     }
   }
 
@@ -93,6 +92,11 @@ public final class Intake {
       events += source.pollReplays(SourceIntake.REPLAYED_PER_LIVE * BATCH_EVENTS, dataflow);
     }
     return events;
+  }
+
+  /** Returns whether this lane has anything to poll in the open epoch. */
+  public boolean hasPartitions() {
+    return hasPartitions;
   }
 
   public SortedMap<RelationId, Long> oldestUnreadMillis() {

@@ -74,7 +74,8 @@ public final class StatusReports {
     }
     long sinceNanos = clock.nanos() - sentNanos;
     // A first placement shortens the heartbeat, which a long sleep would miss.
-    Duration pause = heartbeat.equals(WAITING) ? WAITING.dividedBy(8) : heartbeat.minusNanos(sinceNanos);
+    Duration pause =
+        heartbeat.equals(WAITING) ? WAITING.dividedBy(8) : heartbeat.minusNanos(sinceNanos);
     control.schedule(pause, this::beat);
   }
 
@@ -91,7 +92,8 @@ public final class StatusReports {
             now.incarnation(),
             ++sequence,
             settings.address(),
-            settings.machine(), settings.zone(),
+            settings.machine(),
+            settings.zone(),
             now.fault(),
             strain(now.store()),
             now.cold(),
