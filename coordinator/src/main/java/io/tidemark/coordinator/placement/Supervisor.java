@@ -324,13 +324,15 @@ public final class Supervisor {
    */
   private List<NodeId> chooseLeaders(List<ShardPlacement> shards) {
     Set<NodeId> leading = shards.stream().map(ShardPlacement::leader).collect(Collectors.toSet());
+    boolean anyIsWarm =
+        leading.stream().anyMatch(node -> workers.isUp(node) && !workers.status(node).cold());
     Set<NodeId> catchingUp = new HashSet<>();
     shards.forEach(shard ->
         shard.homes().stream()
             .filter(node -> !shard.inSync().contains(node) && !leading.contains(node))
             .forEach(catchingUp::add));
     workers.up().stream()
-        .filter(node -> workers.status(node).cold() && !leading.contains(node))
+        .filter(node -> !leading.contains(node) && anyIsWarm && workers.status(node).cold())
         .forEach(catchingUp::add);
     List<List<NodeId>> candidates = new ArrayList<>();
     for (ShardPlacement shard : shards) {
