@@ -1,6 +1,7 @@
 package io.tidemark.bench.reading;
 
 import io.tidemark.bench.load.EventJson;
+import io.tidemark.connectors.json.Events;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.connectors.marketplace.Marketplace;
@@ -33,6 +34,9 @@ final class DecodingCosts {
     print("decode, as produced", event -> event);
     print("decode, with spaces", event -> event.replace(",\"", ", \"").replace("\":", "\": "));
     print("decode, fields in random order", this::shuffled);
+    print(
+        "decode, a field missing from half",
+        e -> random.nextBoolean() ? e : e.replaceFirst(",\"item_id\":\\d+", ""));
     print("decode, with non-ASCII text", event -> event.replace("}", ",\"city\":\"Köln\"}"));
     print("decode, with an escape elsewhere", event -> event.replace("}", ",\"url\":\"a\\/b\"}"));
     print(
@@ -72,12 +76,18 @@ final class DecodingCosts {
     JsonDecoder decoder =
         new JsonDecoder(Definitions.columns(sample.stream()), Definitions.wanted(sample.stream()));
     int[] bounds = sample.bounds();
+    Events events = new Events().in(sample.bytes());
     for (int pass = 0; pass < PASSES; pass++) {
       for (int i = 1; i < bounds.length; i++) {
-        String rejection = decoder.add(sample.bytes(), bounds[i - 1], bounds[i]);
-        if (rejection != null) {
-          throw new IllegalStateException(rejection);
-        } else if (i % BATCH_EVENTS == 0) {
+        var _ = events.add(bounds[i - 1], bounds[i]);
+        if (events.isFull() || i == bounds.length - 1) {
+          decoder.addAll(
+              events,
+              (_, reason) -> {
+                throw new IllegalStateException(reason);
+              });
+        }
+        if (i % BATCH_EVENTS == 0) {
           decoder.flush(_ -> {});
         }
       }

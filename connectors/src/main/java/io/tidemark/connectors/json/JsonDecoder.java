@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects JSON events as rows. An event is added whole or not at all. */
@@ -31,6 +32,7 @@ public final class JsonDecoder {
   private final PredictingScanner scanner;
   private final GeneralParser parser;
   private final FieldTexts texts;
+  private final ShapeLearner shapes;
   private int rows;
 
   /** Checks the values of all columns, but leaves those that are not wanted undefined. */
@@ -44,6 +46,9 @@ public final class JsonDecoder {
     scanner = new PredictingScanner(names);
     parser = new GeneralParser(names);
     texts = new FieldTexts(types.length);
+    BitSet skipped = new BitSet();
+    IntStream.range(0, types.length).forEach(i -> skipped.set(i, shortcuts[i] == Shortcut.SKIP));
+    shapes = new ShapeLearner(names, types, vectors, skipped);
   }
 
   /** Refuses columns that cannot be read from JSON. */
@@ -58,6 +63,50 @@ public final class JsonDecoder {
     boolean checkedText = scanner.scan(bytes, from, end, texts);
     String problem = checkedText ? null : parser.parse(bytes, from, end, texts);
     return problem != null ? problem : addRow(checkedText);
+  }
+
+  /** Adds the events that can be read, in order, and empties the list. */
+  public void addAll(Events events, Events.Rejections rejections) {
+    Shape shape = events.size == 0 ? null : shapes.next(events.size);
+    int firstRow = rows;
+    if (shape != null) {
+      shape.read(events, firstRow);
+    }
+    for (int event = 0; event < events.size; event++) {
+      if (shape != null && shape.hasRead(events, event)) {
+        if (rows < firstRow + event) {
+          moveRow(firstRow + event);
+        }
+        rows++;
+        continue;
+      }
+      if (shape != null) {
+        takeBack(vectors.length);
+      }
+      String problem = add(events.bytes, events.starts[event], events.ends[event]);
+      if (problem == null) {
+        shapes.missed(events.bytes, events.starts[event], events.ends[event]);
+      } else {
+        rejections.rejected(event, problem);
+      }
+    }
+    for (int i = 0; shape != null && i < vectors.length; i++) {
+      if (shortcuts[i] != Shortcut.SKIP) {
+        vectors[i].size = rows;
+        Arrays.fill(vectors[i].nulls, rows, firstRow + events.size, false);
+      }
+    }
+    events.size = 0;
+  }
+
+  /** Moves a row up, to close the gap that rejected events left. */
+  private void moveRow(int from) {
+    for (int i = 0; i < vectors.length; i++) {
+      if (shortcuts[i] != Shortcut.SKIP) {
+        vectors[i].nulls[rows] = false;
+        vectors[i].setFrom(rows, vectors[i], from);
+      }
+    }
   }
 
   /**

@@ -34,14 +34,13 @@ final class Lead {
 
   /** Returns whether these bytes stand at the position, wholly before the end. */
   boolean standsAt(byte[] bytes, int at, int end) {
-    if (length > end - at) {
-      return false;
-    }
-    if (length > 2 * Long.BYTES) {
-      return Arrays.equals(text, 0, length, bytes, at, at + length);
-    }
+    return length <= end - at && standsAt(bytes, at);
+  }
+
+  boolean standsAt(byte[] bytes, int at) {
     long differences =
         (Words.at(bytes, at) ^ firstWord) | (Words.at(bytes, at + lastWordAt) ^ lastWord);
-    return (differences & firstMask) == 0;
+    return (differences & firstMask) == 0
+        && (length <= 2 * Long.BYTES || Arrays.equals(text, 0, length, bytes, at, at + length));
   }
 }

@@ -38,7 +38,7 @@ final class PredictingScanner {
     for (Lead previous = start; at != end - 1 || bytes[at] != '}' || at == from; ) {
       Lead lead = previous.next;
       if (lead == null || !lead.standsAt(bytes, at, end)) {
-        if (at > from && closes(bytes, at, end)) {
+        if (at > from && Tokens.closes(bytes, at, end)) {
           break;
         }
         lead = readLead(bytes, at, end, at == from ? '{' : ',');
@@ -53,7 +53,7 @@ final class PredictingScanner {
       }
       previous = lead;
     }
-    return tokens.stringsWereAscii() || utf8.decode(bytes, from, end) != null;
+    return tokens.stringsWereAscii() || utf8.isValid(bytes, from, end);
   }
 
   private int readValue(byte[] bytes, int from, int end, Lead lead, FieldTexts texts) {
@@ -76,7 +76,7 @@ final class PredictingScanner {
   }
 
   private @Nullable Lead readLead(byte[] bytes, int from, int end, char separator) {
-    int nameStart = expect(bytes, expect(bytes, from, end, separator), end, '"');
+    int nameStart = Tokens.nameStart(bytes, from, end, separator);
     int nameEnd = nameStart == DECLINED ? DECLINED : tokens.closingQuote(bytes, nameStart, end);
     int after = nameEnd == DECLINED ? DECLINED : expect(bytes, nameEnd + 1, end, ':');
     if (after == DECLINED || after - from > MAX_LEAD_BYTES) {
@@ -102,10 +102,5 @@ final class PredictingScanner {
     known[slot ^ 1] = known[slot] == null ? known[slot ^ 1] : known[slot];
     known[slot] = lead;
     return lead;
-  }
-
-  private static boolean closes(byte[] bytes, int at, int end) {
-    int after = expect(bytes, at, end, '}');
-    return after != DECLINED && skipSpace(bytes, after, end) == end;
   }
 }

@@ -8,6 +8,7 @@ import java.util.HexFormat;
 final class Tokens {
   static final int DECLINED = -1;
 
+  static final String ESCAPES = "\"\\/bfnrt";
   private static final int MAX_DEPTH = 32;
   private static final byte[] TRUE = "true".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] FALSE = "false".getBytes(StandardCharsets.US_ASCII);
@@ -16,8 +17,15 @@ final class Tokens {
   /** All the bytes of the strings passed, joined by a bitwise or. */
   private long stringBits;
 
+  private boolean escapes;
+
   void forgetStrings() {
     stringBits = 0;
+    escapes = false;
+  }
+
+  boolean stringsHadEscapes() {
+    return escapes;
   }
 
   boolean stringsWereAscii() {
@@ -59,19 +67,36 @@ final class Tokens {
     return stop != DECLINED && bytes[stop] == '"' ? stop : DECLINED;
   }
 
+  /** Returns the closing quote of a string that starts here and is ASCII without escapes. */
+  static int asciiStringEnd(byte[] bytes, int from) {
+    if ((byte) Words.at(bytes, from) != '"') {
+      return DECLINED;
+    }
+    // The zeros past the array's end stop this.
+    for (int at = from + 1; ; at += Long.BYTES) {
+      long word = Words.at(bytes, at);
+      long stops = Words.endsPlainString(word) | (word & Words.TOP_BITS);
+      if (stops != 0) {
+        int length = Words.first(stops);
+        return (byte) (word >>> (Byte.SIZE * length)) == '"' ? at + length : DECLINED;
+      }
+    }
+  }
+
   private int stringEnd(byte[] bytes, int from, int end) {
     int at = from;
     while (at != DECLINED && (at = plainEnd(bytes, at, end)) != DECLINED) {
       if (bytes[at] == '"') {
         return at + 1;
       }
+      escapes = true;
       at = bytes[at] == '\\' ? escapeEnd(bytes, at + 1, end) : DECLINED;
     }
     return DECLINED;
   }
 
   private static int escapeEnd(byte[] bytes, int at, int end) {
-    if (at < end && "\"\\/bfnrt".indexOf(bytes[at]) >= 0) {
+    if (at < end && ESCAPES.indexOf(bytes[at]) >= 0) {
       return at + 1;
     }
     int after = at + "u0000".length();
@@ -125,6 +150,17 @@ final class Tokens {
   private static int wordEnd(byte[] bytes, int at, int end, byte[] word) {
     int after = at + word.length;
     return after < end && Arrays.equals(word, 0, word.length, bytes, at, after) ? after : DECLINED;
+  }
+
+  /** Returns where the name of a field starts that follows a separator. */
+  static int nameStart(byte[] bytes, int from, int end, char separator) {
+    return expect(bytes, expect(bytes, from, end, separator), end, '"');
+  }
+
+  /** Returns whether only a closing brace and white space are left. */
+  static boolean closes(byte[] bytes, int at, int end) {
+    int after = expect(bytes, at, end, '}');
+    return after != DECLINED && skipSpace(bytes, after, end) == end;
   }
 
   /** Returns the position after the character, which only white space may precede. */

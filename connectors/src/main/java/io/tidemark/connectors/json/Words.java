@@ -24,6 +24,21 @@ final class Words {
         : tail(bytes, position);
   }
 
+  static void put(byte[] bytes, int position, long word) {
+    LONGS.set(bytes, position, word);
+  }
+
+  /** Returns how many digits a word starts with, or 0 if JSON forbids their leading zero. */
+  static int wholeDigits(long word) {
+    long others = notDigit(word);
+    // One test, since a branch on the first byte alone would be hard to predict.
+    return (((word ^ '0') & 0xFF) | (others & 0x8000)) == 0 ? 0 : first(others);
+  }
+
+  static boolean startsWithDigit(long word) {
+    return (notDigit(word) & 0x80) == 0;
+  }
+
   /** Returns the index of the first byte that passed a test, or 8. */
   static int first(long passed) {
     return Long.numberOfTrailingZeros(passed) >>> 3;

@@ -3,7 +3,6 @@ package io.tidemark.connectors.kafka;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.Optional;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -98,14 +97,24 @@ final class PartitionBuffer {
     RecordCursor record;
     while ((record = nextRecord(cursors)) != null
         && count < maxEvents
-        && record.offset < limit
-        && record.timeMillis <= horizonMillis) {
-      decode(record, decoder, sink);
-      count++;
-      position = record.offset + 1;
-      lastMillis = record.timeMillis;
-      advance(record, cursors);
+        && isDue(record, horizonMillis)) {
+      boolean more;
+      try {
+        do {
+          decoder.add(index, record, sink);
+          count++;
+          position = record.offset + 1;
+          lastMillis = record.timeMillis;
+          more = advance(record);
+        } while (more && count < maxEvents && isDue(record, horizonMillis));
+      } finally {
+        decoder.settle(index, record, sink);
+      }
+      if (!more) {
+        close(record, cursors);
+      }
     }
+
     long skipped = Math.min(limit, record == null ? fetchOffset : record.offset);
     if (skipped > position) {
       position = skipped;
@@ -135,28 +144,30 @@ final class PartitionBuffer {
       bufferedBytes -= batch.sizeInBytes();
       deliveredEpoch = batch.partitionLeaderEpoch();
       cursor = cursors.open(batch);
-      advance(cursor, cursors);
+      if (!advance(cursor)) {
+        close(cursor, cursors);
+      }
     }
     return cursor;
   }
 
-  private void advance(RecordCursor record, CursorPool cursors) throws UnreadableLog {
+  private boolean isDue(RecordCursor record, long horizonMillis) {
+    return record.offset < limit && record.timeMillis <= horizonMillis;
+  }
+
+  /** Returns whether the batch has another record. */
+  private boolean advance(RecordCursor record) throws UnreadableLog {
     // After a seek, the first batch may start before the position.
     while (record.next()) {
       if (record.offset >= position) {
-        return;
+        return true;
       }
     }
-    cursors.giveBack(record);
-    cursor = null;
+    return false;
   }
 
-  private void decode(RecordCursor record, RecordDecoder decoder, SourceReader.Sink sink) {
-    String reason = decoder.add(index, record);
-    if (reason != null) {
-      int end = record.valueStart + Math.max(0, record.valueLength);
-      sink.rejected(
-          index, record.offset, reason, Arrays.copyOfRange(record.bytes, record.valueStart, end));
-    }
+  private void close(RecordCursor record, CursorPool cursors) {
+    cursors.giveBack(record);
+    cursor = null;
   }
 }

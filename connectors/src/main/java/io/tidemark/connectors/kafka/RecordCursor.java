@@ -90,6 +90,20 @@ final class RecordCursor {
   }
 
   private long varint() throws UnreadableLog {
+    if (at < end - 1) {
+      // Nearly all have one byte or two, and offsets and times change between those.
+      int first = bytes[at];
+      int second = bytes[at + 1] & (first >> 7);
+      if (second >= 0) {
+        at += 1 - (first >> 7);
+        long zigzag = (first & 0x7F) | (second << 7);
+        return (zigzag >>> 1) ^ -(zigzag & 1);
+      }
+    }
+    return longVarint();
+  }
+
+  private long longVarint() throws UnreadableLog {
     long zigzag = 0;
     for (int shift = 0; at < end; shift += 7) {
       byte next = bytes[at++];

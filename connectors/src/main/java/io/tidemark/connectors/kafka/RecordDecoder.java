@@ -1,25 +1,52 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.json.Events;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.types.Batch;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Collects records as rows. A record is added whole or not at all. */
 sealed interface RecordDecoder permits RecordDecoder.Appending, UpsertDecoder {
-  /** Adds the record and returns null, or returns why it cannot be read. */
-  @Nullable String add(int partition, RecordCursor record);
+  /** Adds or rejects the record, at the latest in the next {@link #settle}. */
+  void add(int partition, RecordCursor record, SourceReader.Sink sink);
+
+  /** Finishes with the records that were added, before their batch is given up. */
+  default void settle(int partition, RecordCursor record, SourceReader.Sink sink) {}
 
   /** Lends out the rows, if there are any, and then forgets them. */
   void flush(Consumer<Batch> receiver);
 
   /** Makes a row of each record's value. */
-  record Appending(JsonDecoder values) implements RecordDecoder {
+  final class Appending implements RecordDecoder {
+    private final JsonDecoder values;
+    private final Events waiting = new Events();
+    private final long[] offsets = new long[Events.CAPACITY];
+
+    Appending(JsonDecoder values) {
+      this.values = values;
+    }
+
     @Override
-    public @Nullable String add(int partition, RecordCursor record) {
-      return record.valueLength < 0
-          ? "the record has no value"
-          : values.add(record.bytes, record.valueStart, record.valueStart + record.valueLength);
+    public void add(int partition, RecordCursor record, SourceReader.Sink sink) {
+      if (record.valueLength < 0) {
+        settle(partition, record, sink);
+        sink.rejected(partition, record.offset, "the record has no value", new byte[0]);
+        return;
+      }
+      offsets[waiting.add(record.valueStart, record.valueStart + record.valueLength)] =
+          record.offset;
+      if (waiting.isFull()) {
+        settle(partition, record, sink);
+      }
+    }
+
+    @Override
+    public void settle(int partition, RecordCursor record, SourceReader.Sink sink) {
+      values.addAll(
+          waiting.in(record.bytes),
+          (event, reason) ->
+              sink.rejected(partition, offsets[event], reason, waiting.copyOf(event)));
     }
 
     @Override

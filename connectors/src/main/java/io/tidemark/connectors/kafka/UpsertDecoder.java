@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.plan.Upserts;
 import io.tidemark.types.Batch;
@@ -33,7 +34,20 @@ final class UpsertDecoder implements RecordDecoder {
   }
 
   @Override
-  public @Nullable String add(int partition, RecordCursor record) {
+  public void add(int partition, RecordCursor record, SourceReader.Sink sink) {
+    String reason = add(partition, record);
+    if (reason != null) {
+      int end = record.valueStart + Math.max(0, record.valueLength);
+      sink.rejected(
+          partition,
+          record.offset,
+          reason,
+          Arrays.copyOfRange(record.bytes, record.valueStart, end));
+    }
+  }
+
+  /** Adds the record and returns null, or returns why it cannot be read. */
+  @Nullable String add(int partition, RecordCursor record) {
     int row = positions[Upserts.OFFSET].size;
     String problem = addKey(record);
     problem = problem != null ? "the record's key: " + problem : addValue(record);

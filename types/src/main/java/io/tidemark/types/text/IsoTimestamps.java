@@ -8,9 +8,9 @@ import java.time.Year;
 /**
  * Reads the common forms of timestamps, as in {@code 2030-01-31T12:00:00.25Z}, without allocating.
  */
-final class IsoTimestamps {
+public final class IsoTimestamps {
   /** Says that the text has another form or is wrong. The general parser then decides. */
-  static final long OTHER_FORM = Long.MIN_VALUE;
+  public static final long OTHER_FORM = Long.MIN_VALUE;
 
   static final int MAX_OFFSET_HOURS = 15;
 
@@ -23,7 +23,7 @@ final class IsoTimestamps {
 
   private IsoTimestamps() {}
 
-  static long parse(byte[] text, int from, int to, boolean appliesOffset) {
+  public static long parse(byte[] text, int from, int to, boolean appliesOffset) {
     if (to - from < SECONDS_END
         || text[from + 4] != '-'
         || text[from + 7] != '-'

@@ -1,0 +1,114 @@
+package io.tidemark.connectors.json;
+
+import static io.tidemark.connectors.json.Tokens.DECLINED;
+
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one field of many events. Subclasses have a loop for the usual values of a type, and leave
+ * the rest to {@link #readAny}. A loop may run past an event's end, since {@link Shape} declines
+ * such an event in the end.
+ */
+sealed class FieldReader
+    permits IntegerReader, NumericReader, TextReader, TimestampReader, FieldSkipper {
+  final Lead lead;
+  final SqlType type;
+
+  /** Null if the value is only checked, as text. */
+  private final @Nullable Vector column;
+
+  private final Tokens tokens = new Tokens();
+  private final StrictUtf8 utf8 = new StrictUtf8();
+  private final Unescaper unescaper = new Unescaper();
+
+  FieldReader(Lead lead, SqlType type, @Nullable Vector column) {
+    this.lead = lead;
+    this.type = type;
+    this.column = column;
+  }
+
+  static FieldReader of(Lead lead, SqlType type, Vector column) {
+    return switch (type.kind()) {
+      case INTEGER, BIGINT -> new IntegerReader(lead, type, column);
+      case NUMERIC -> new NumericReader(lead, type, column);
+      case TEXT -> new TextReader(lead, column);
+      case TIMESTAMP, TIMESTAMPTZ -> new TimestampReader(lead, type, column);
+      default -> new FieldReader(lead, type, column);
+    };
+  }
+
+  /**
+   * Moves each event's cursor past the field, and appends a row for each. The cursor of a declined
+   * event lies at or past the array's end.
+   */
+  final void read(Events events, int[] cursors, int firstRow) {
+    if (column != null) {
+      column.reserve(firstRow + events.size);
+    }
+    readEach(events, cursors, firstRow);
+    if (column != null) {
+      column.size = firstRow + events.size;
+    }
+  }
+
+  void readEach(Events events, int[] cursors, int firstRow) {
+    for (int event = 0; event < events.size; event++) {
+      cursors[event] = readAny(events, event, cursors[event], firstRow + event);
+    }
+  }
+
+  /** Reads the lead and any value, or a NULL if the lead is not there, and returns the cursor. */
+  final int readAny(Events events, int event, int at, int row) {
+    int end = events.ends[event];
+    int after = at;
+    if (column != null) {
+      column.size = row;
+    }
+    if (lead.standsAt(events.bytes, at, end)) {
+      after = readValue(events.bytes, Tokens.skipSpace(events.bytes, at + lead.length, end), end);
+    }
+    if (column != null && column.size == row) {
+      column.setNull(row);
+    }
+    return after == DECLINED ? events.bytes.length : after;
+  }
+
+  private int readValue(byte[] bytes, int at, int end) {
+    tokens.forgetStrings();
+    int after = tokens.valueEnd(bytes, at, end, 0);
+    if (after == DECLINED || !(tokens.stringsWereAscii() || utf8.isValid(bytes, at, after))) {
+      return DECLINED;
+    }
+    if (lead.column < 0 || bytes[at] == 'n') {
+      return after;
+    }
+    boolean added;
+    if (bytes[at] != '"') {
+      added = add(bytes, at, after - at);
+    } else if (!tokens.stringsHadEscapes()) {
+      added = add(bytes, at + 1, after - at - 2);
+    } else {
+      int length = unescaper.unescape(bytes, at + 1, after - 1);
+      added = length != DECLINED && add(unescaper.text(), 0, length);
+    }
+    return added ? after : DECLINED;
+  }
+
+  private boolean add(byte[] text, int from, int length) {
+    if (column instanceof BytesVector strings && type.kind() == SqlType.Kind.TEXT) {
+      strings.add(text, from, length);
+    } else if (column != null) {
+      try {
+        TextFormat.parse(type, text, from, length, column);
+      } catch (SqlException _) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,54 @@
+package io.tidemark.connectors.json;
+
+import io.tidemark.types.DecimalVector;
+import io.tidemark.types.Decimals;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+
+/** Reads numerics with no sign and up to seven digits on each side, that need no rounding. */
+final class NumericReader extends FieldReader {
+  private static final int MAX_DIGITS = Long.BYTES - 1;
+
+  private final DecimalVector column;
+  private final boolean declared;
+  private final int maxWholeDigits;
+  private final int maxScale;
+
+  NumericReader(Lead lead, SqlType type, Vector column) {
+    super(lead, type, column);
+    this.column = (DecimalVector) column;
+    declared = type.precision() != SqlType.ANY;
+    maxScale = declared ? Math.max(type.scale(), 0) : MAX_DIGITS;
+    int digits = DecimalVector.MAX_COMPACT_SCALE;
+    maxWholeDigits =
+        Math.min(MAX_DIGITS, (declared ? Math.min(type.precision(), digits) : digits) - maxScale);
+  }
+
+  @Override
+  void readEach(Events events, int[] cursors, int firstRow) {
+    byte[] bytes = events.bytes;
+    for (int event = 0; event < events.size; event++) {
+      int at = cursors[event];
+      int from = at + lead.length;
+      long whole = Words.at(bytes, from);
+      int digits = Words.wholeDigits(whole);
+      if (digits > 0 && digits <= maxWholeDigits && lead.standsAt(bytes, at)) {
+        boolean hasPoint = (byte) (whole >>> (Byte.SIZE * digits)) == '.';
+        long fraction = Words.at(bytes, from + digits + 1);
+        int places = hasPoint ? Words.first(Words.notDigit(fraction)) : 0;
+        if (places <= Math.min(maxScale, MAX_DIGITS)) {
+          int scale = declared ? maxScale : places;
+          long unscaled = Words.number(whole, digits) * Decimals.powerOfTen(scale);
+          if (places > 0) {
+            unscaled += Words.number(fraction, places) * Decimals.powerOfTen(scale - places);
+            digits += 1 + places;
+          }
+          column.set(firstRow + event, unscaled, scale);
+          cursors[event] = from + digits;
+          continue;
+        }
+      }
+      cursors[event] = readAny(events, event, at, firstRow + event);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package io.tidemark.connectors.json;
+
+import io.tidemark.types.Vector;
+import java.util.List;
+
+/**
+ * An order of fields, with their spelling and white space. It reads events that follow it a field
+ * at a time: the first field of them all, then the second. Each loop then does one thing, and no
+ * event waits for the one before. Any field but the first may be missing.
+ *
+ * <p>It never rejects an event. It declines what differs or is wrong, and what it does read it
+ * reads as {@link GeneralParser} would.
+ */
+final class Shape {
+  private final Lead first;
+  private final List<FieldReader> fields;
+  private final List<Vector> absent;
+  private final int[] cursors = new int[Events.CAPACITY];
+
+  /** Makes a shape of some fields. The columns that it has no field for are {@code absent}. */
+  Shape(List<FieldReader> fields, List<Vector> absent) {
+    first = fields.getFirst().lead;
+    this.fields = fields;
+    this.absent = absent;
+  }
+
+  int fieldCount() {
+    return fields.size();
+  }
+
+  /** Writes a row for each event, from a row on. Those of declined events mean nothing. */
+  void read(Events events, int firstRow) {
+    byte[] bytes = events.bytes;
+    for (int event = 0; event < events.size; event++) {
+      int start = events.starts[event];
+      cursors[event] = first.standsAt(bytes, start, events.ends[event]) ? start : bytes.length;
+    }
+    for (FieldReader field : fields) {
+      field.read(events, cursors, firstRow);
+    }
+    for (Vector column : absent) {
+      for (int event = 0; event < events.size; event++) {
+        column.addNull();
+      }
+    }
+  }
+
+  /** Returns whether the last {@link #read} came to the end of an event's object. */
+  boolean hasRead(Events events, int event) {
+    int at = cursors[event];
+    int end = events.ends[event];
+    return at == end - 1
+        ? events.bytes[at] == '}'
+        : at < end && Tokens.closes(events.bytes, at, end);
+  }
+}
