@@ -67,6 +67,7 @@ final class Engine {
   private DataflowPlan plan;
   private List<Dataflow> lanes = List.of();
   private long fanOutBytes = 1 << 30;
+  private long minScratchBytes;
   private long epoch;
   private long nextOffset;
   private long timeMicros;
@@ -81,6 +82,12 @@ final class Engine {
   /** Bounds the bytes of pairs in one stage, from the next definition on. */
   Engine limitFanOut(long bytes) {
     fanOutBytes = bytes;
+    return this;
+  }
+
+  /** Lets lanes keep at least so much scratch memory, from the next definition on. */
+  Engine keepScratch(long bytes) {
+    minScratchBytes = bytes;
     return this;
   }
 
@@ -110,7 +117,7 @@ final class Engine {
             catalog,
             shards.size(),
             new MemoryLimits(
-                new ScratchBudget(1L << (10 + random.nextInt(20))),
+                new ScratchBudget(Math.max(minScratchBytes, 1L << (10 + random.nextInt(20)))),
                 new FanOutBudget(fanOutBytes),
                 1L << (5 + random.nextInt(8))));
     lanes = Stream.generate(plan::newDataflow).limit(LANES).toList();

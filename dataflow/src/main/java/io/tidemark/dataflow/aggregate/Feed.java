@@ -5,6 +5,7 @@ import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * How the rows of one input reach an aggregate's accumulators. Each branch of a UNION ALL has its
@@ -33,6 +34,15 @@ public record Feed(List<Integer> columns, List<Binding> bindings) {
       bindings.add(new Binding(state, place(columns, argument), place(columns, filter)));
     }
     return new Feed(List.copyOf(columns), List.copyOf(bindings));
+  }
+
+  /** Returns the batch's columns that accumulators read, as arguments or as filters. */
+  public int[] arguments() {
+    return bindings.stream()
+        .flatMapToInt(binding -> IntStream.of(binding.argument, binding.filter))
+        .filter(column -> column != AggregateCall.NONE)
+        .distinct()
+        .toArray();
   }
 
   private static boolean isAlwaysNull(List<Expr> inputs, int column) {

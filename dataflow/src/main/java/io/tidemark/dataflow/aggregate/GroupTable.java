@@ -58,6 +58,11 @@ public final class GroupTable {
     groups.add(rows, groupsOf(rows), feed);
   }
 
+  /** Adds rows whose keys are encoded already. */
+  public void add(BytesVector keys, Batch rows, Feed feed) {
+    groups.add(rows, groupsOf(keys), feed);
+  }
+
   /** Makes the groups of these keys fail for as long as the rows are not retracted. */
   public void addFailed(Batch keys, List<SqlException> errors) {
     groups.addFailed(keys, groupsOf(keys), errors);

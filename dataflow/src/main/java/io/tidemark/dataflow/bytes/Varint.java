@@ -8,6 +8,9 @@ public final class Varint {
   /** The longest encoding, and the room that any write needs. */
   public static final int MAX_BYTES = 9;
 
+  /** The length of what {@link #writeInt} writes. */
+  public static final int INT_BYTES = 5;
+
   private static final int BITS_PER_BYTE = 7;
 
   private Varint() {}
@@ -23,6 +26,12 @@ public final class Varint {
     int extraBytes = (highestBit * 37) >>> 8; // Divides by 7.
     Words.store(data, at, (value << 1 | 1) << extraBytes);
     return at + extraBytes + 1;
+  }
+
+  /** Writes a number that is not negative in a fixed length, and leaves later bytes alone. */
+  public static void writeInt(byte[] data, int at, int value) {
+    long later = Words.load(data, at) & (-1L << (Byte.SIZE * INT_BYTES));
+    Words.store(data, at, later | ((2L * value + 1) << (INT_BYTES - 1)));
   }
 
   /** Returns the length of the number that starts here. */

@@ -23,6 +23,11 @@ public final class Words {
     return at <= data.length - Long.BYTES ? (long) LONGS.get(data, at) : loadTail(data, at);
   }
 
+  /** Reads a word that lies wholly in the array. */
+  public static long loadWithin(byte[] data, int at) {
+    return (long) LONGS.get(data, at);
+  }
+
   private static long loadTail(byte[] data, int at) {
     long word = 0;
     for (int i = data.length - 1; i >= at; i--) {
@@ -41,7 +46,7 @@ public final class Words {
   }
 
   /** Reads the first word of a slice, padded with zeros. */
-  static long prefix(byte[] data, int at, int length) {
+  public static long prefix(byte[] data, int at, int length) {
     return lowBytes(load(data, at), Math.min(length, Long.BYTES));
   }
 

@@ -44,6 +44,12 @@ public final class Inbox {
     return received.find(channel) == null && direct.find(channel) == null;
   }
 
+  /** Returns how many records {@link #take} would return. */
+  public int size(int channel) {
+    return Objects.requireNonNullElse(received.find(channel), none).size()
+        + Objects.requireNonNullElse(direct.find(channel), none).size();
+  }
+
   /** Returns all of a channel's records, once its senders are done. */
   public Records take(int channel) {
     Records fromParcels = Objects.requireNonNullElse(received.find(channel), none);

@@ -2,6 +2,7 @@ package io.tidemark.dataflow.exchange;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.types.BytesVector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,15 +43,38 @@ public final class Outbox {
     return (keys, values) -> send(channel, keys, values, partitioner.shardsOf(keys));
   }
 
+  /**
+   * Writes the rows of one shard as a block.
+   *
+   * @param headerBytes the most that a block takes besides its rows
+   */
+  record Blocks(int headerBytes, int rowBytes, Writer writer) {
+    interface Writer {
+      /** Writes the rows {@code rows[from..to)}, and returns the position after them. */
+      int write(byte[] out, int at, int[] rows, int from, int to);
+    }
+  }
+
+  /** Sends each shard's rows as the value of one record, whose key is a number. */
+  void sendBlocks(int channel, int number, int[] shards, int rowCount, Blocks blocks) {
+    sortByShard(shards, rowCount);
+    int overhead = Records.MAX_HEADER_BYTES + blocks.headerBytes() + Words.SLACK;
+    reserve(rowCount * blocks.rowBytes() + overhead);
+    for (int shard = 0, from = 0; from < rowCount; from = shardEnds[shard++]) {
+      int to = shardEnds[shard];
+      if (to > from) {
+        buffer = Scratch.atLeast(buffer, used + (to - from) * blocks.rowBytes() + overhead);
+        int start = Records.beginOpen(buffer, used, channel, number);
+        int end = blocks.writer().write(buffer, start, sortedRows, from, to);
+        Records.endOpen(buffer, used, end - start);
+        endRun(shard, end);
+      }
+    }
+  }
+
   private void send(int channel, BytesVector keys, BytesVector values, int[] shards) {
     sortByShard(shards, keys.size);
-    int room = Records.room(keys, values);
-    if (used > 0 && room > MAX_BUFFERED_BYTES - used) {
-      pack();
-    }
-    buffer = Scratch.atLeast(buffer, used + room);
-    runShards = Scratch.atLeast(runShards, runCount + shardCount);
-    runLengths = Scratch.atLeast(runLengths, runCount + shardCount);
+    reserve(Records.room(keys, values));
     int from = 0;
     for (int shard = 0; from < keys.size; shard++) {
       int at = used;
@@ -59,12 +83,25 @@ public final class Outbox {
         at = values.isNull(row) ? at : Records.write(buffer, at, channel, keys, values, row);
       }
       if (at > used) {
-        runShards[runCount] = shard;
-        runLengths[runCount++] = at - used;
-        parcelBytes[shard] += at - used;
-        used = at;
+        endRun(shard, at);
       }
     }
+  }
+
+  private void reserve(int room) {
+    if (used > 0 && room > MAX_BUFFERED_BYTES - used) {
+      pack();
+    }
+    buffer = Scratch.atLeast(buffer, used + room);
+    runShards = Scratch.atLeast(runShards, runCount + shardCount);
+    runLengths = Scratch.atLeast(runLengths, runCount + shardCount);
+  }
+
+  private void endRun(int shard, int end) {
+    runShards[runCount] = shard;
+    runLengths[runCount++] = end - used;
+    parcelBytes[shard] += end - used;
+    used = end;
   }
 
   private void sortByShard(int[] shards, int rowCount) {

@@ -10,7 +10,7 @@ import java.util.function.IntPredicate;
  * operator input that it is for, the key's length, the value's length, the key and the value.
  */
 public final class Records {
-  private static final int MAX_HEADER_BYTES = 3 * Varint.MAX_BYTES;
+  static final int MAX_HEADER_BYTES = 3 * Varint.MAX_BYTES;
 
   /** Nearly every header is three varints of one byte, which have these bits set. */
   private static final int SMALL_HEADER = 0x01_01_01;
@@ -39,6 +39,19 @@ public final class Records {
     Words.copy(keys.data, keys.starts[row], out, next, keyLength);
     Words.copy(values.data, values.starts[row], out, next + keyLength, valueLength);
     return next + keyLength + valueLength;
+  }
+
+  /** Writes the header of a record whose key is a number and whose value's length is not known. */
+  static int beginOpen(byte[] out, int at, int channel, int number) {
+    int keyLength = Varint.write(out, at, number) - at;
+    int lengthAt = Varint.write(out, Varint.write(out, at, channel), keyLength);
+    return Varint.write(out, lengthAt + Varint.INT_BYTES, number);
+  }
+
+  /** Writes the length of the value of a record that {@link #beginOpen} began. */
+  static void endOpen(byte[] out, int at, int valueLength) {
+    int keyLengthAt = at + Varint.length(out, at);
+    Varint.writeInt(out, keyLengthAt + Varint.length(out, keyLengthAt), valueLength);
   }
 
   private static int writeHeader(byte[] out, int at, int channel, int keyLength, int valueLength) {
@@ -81,7 +94,7 @@ public final class Records {
             intAt(data, valueLengthAt));
   }
 
-  private static int intAt(byte[] data, int at) {
+  static int intAt(byte[] data, int at) {
     return (int) Varint.read(data, at, Varint.length(data, at));
   }
 

@@ -40,6 +40,11 @@ public final class Schedule {
       return graph.relation().id();
     }
 
+    /** Returns the channel in which an aggregate gets rows that were not combined. */
+    public int blockChannel() {
+      return firstChannel + 1;
+    }
+
     /** Returns whether the node's table is the view's. */
     public boolean isStored() {
       return index == graph.nodes().size() - 1;
@@ -75,7 +80,7 @@ public final class Schedule {
         }
       }
       own.add(new Task(tasks.size() + own.size(), graph, own.size(), stage, channelCount));
-      channelCount += node.inputs().size();
+      channelCount += node.inputs().size() + (node instanceof Node.Grouping ? 1 : 0);
     }
     tasks.addAll(own);
   }

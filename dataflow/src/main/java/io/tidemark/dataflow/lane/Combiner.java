@@ -5,11 +5,12 @@ import io.tidemark.dataflow.aggregate.Feed;
 import io.tidemark.dataflow.aggregate.GroupTable;
 import io.tidemark.dataflow.exchange.Destination;
 import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import java.util.List;
 
 /** Sums up an aggregate's rows before they are sent, in a table small enough to stay in cache. */
-final class Combiner {
+final class Combiner implements Unloader.Receiver {
   private static final int MAX_GROUPS = 2048;
 
   /** Groups hold sets of values too, so few groups can still grow large. */
@@ -19,6 +20,11 @@ final class Combiner {
   private static final int MIN_PERCENT_SAVED = 10;
 
   private static final int FILLS_BETWEEN_TRIALS = 15;
+
+  /** A record costs about three times what a row does in a block, and a probe as much again. */
+  private static final int MIN_PERCENT_SAVED_OVER_BLOCKS = 70;
+
+  private static final int SHIPPED_FILLS_BETWEEN_TRIALS = 63;
   private static final int TYPICAL_RECORD_BYTES = 32;
 
   private final GroupTable table;
@@ -26,14 +32,45 @@ final class Combiner {
   private int rows;
   private int fillsToBypass;
 
-  Combiner(AggregateSpec spec, Destination destination) {
+  private long minRowsToShip;
+  private long rowsToShip;
+  private long rowsSinceFlush;
+  private long usualRowsPerFlush;
+
+  /** Makes a combiner that leaves rows to blocks only if so many come between two flushes. */
+  Combiner(AggregateSpec spec, Destination destination, long minRowsToShip) {
+    this.minRowsToShip = minRowsToShip;
     table = new GroupTable(spec);
     this.destination = destination;
   }
 
   void add(Batch batch, Feed feed) {
     table.add(batch, feed);
-    rows += batch.size();
+    added(batch.size());
+  }
+
+  @Override
+  public void add(BytesVector keys, Batch batch, Feed feed) {
+    table.add(keys, batch, feed);
+    added(batch.size());
+  }
+
+  /** Notes that rows have come, and returns whether they had better be shipped as they are. */
+  boolean declines(int count) {
+    boolean declines = rowsToShip > 0;
+    rowsToShip -= count;
+    rowsSinceFlush += count;
+    return declines;
+  }
+
+  /** Notes that rows do not fit blocks. */
+  void stopDeclining() {
+    minRowsToShip = Long.MAX_VALUE;
+    rowsToShip = 0;
+  }
+
+  private void added(int count) {
+    rows += count;
     if (table.size() >= MAX_GROUPS || rows >= MAX_ROWS) {
       decideOnNextFill();
       drain();
@@ -46,12 +83,28 @@ final class Combiner {
   }
 
   private void decideOnNextFill() {
+    long percentSaved = 100L * (rows - table.size()) / rows;
     if (fillsToBypass > 0) {
       fillsToBypass--;
-    } else if (100L * (rows - table.size()) < (long) MIN_PERCENT_SAVED * rows) {
+    } else if (percentSaved < MIN_PERCENT_SAVED_OVER_BLOCKS && isBusy()) {
+      rowsToShip = (long) SHIPPED_FILLS_BETWEEN_TRIALS * rows;
+    } else if (percentSaved < MIN_PERCENT_SAVED) {
       fillsToBypass = FILLS_BETWEEN_TRIALS;
     }
     table.setCombining(fillsToBypass == 0);
+  }
+
+  private boolean isBusy() {
+    return Math.max(usualRowsPerFlush, rowsSinceFlush) >= minRowsToShip;
+  }
+
+  void flush() {
+    drain();
+    if (rowsSinceFlush > 0) {
+      usualRowsPerFlush = Math.max(rowsSinceFlush, usualRowsPerFlush / 2);
+      rowsSinceFlush = 0;
+      rowsToShip = isBusy() ? rowsToShip : 0;
+    }
   }
 
   int size() {

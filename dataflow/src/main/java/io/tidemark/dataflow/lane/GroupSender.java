@@ -20,24 +20,33 @@ final class GroupSender extends Sender {
   /** Returns the combiner, given how many rows it is about to hold. */
   private final IntFunction<Combiner> combiners;
 
+  private final IntFunction<Shipper> shippers;
   private final Pipeline keysOnly;
   private final boolean skips;
   private @Nullable PipelineRunner keyRunner;
 
-  GroupSender(Route route, AggregateSpec spec, IntFunction<Combiner> combiners, ErrorLog errors) {
+  GroupSender(
+      Route route,
+      AggregateSpec spec,
+      IntFunction<Combiner> combiners,
+      IntFunction<Shipper> shippers,
+      ErrorLog errors) {
     Pipeline pipeline = route.edge().pipeline();
     Feed branch = Feed.of(spec, pipeline.outputs());
     super(route.view(), pipeline.select(branch.columns()), errors);
     feed = branch;
     skips = errors.skips(route.view());
     this.combiners = combiners;
+    this.shippers = shippers;
     keysOnly = pipeline.select(spec.keys());
   }
 
   @Override
   void accept(Batch rows) {
     Batch output = runner.run(rows);
-    combinerFor(output.size()).add(output, feed);
+    if (!ship(output)) {
+      combinerFor(output.size()).add(output, feed);
+    }
     if (skips) {
       runner.failures().forEach(failure -> fail(rows, failure.row(), failure.error()));
     } else if (!runner.failures().isEmpty()) {
@@ -55,6 +64,17 @@ final class GroupSender extends Sender {
       addFailed(
           new Batch(row.known(), 1, new long[] {weight}), List.of(new RowFailure(0, row.error())));
     }
+  }
+
+  private boolean ship(Batch rows) {
+    if (rows.weights() != null || !combiners.apply(0).declines(rows.size())) {
+      return false;
+    }
+    boolean shipped = shippers.apply(shippers.apply(0).size() + rows.size()).add(rows);
+    if (!shipped) {
+      combiners.apply(0).stopDeclining();
+    }
+    return shipped;
   }
 
   private Combiner combinerFor(int moreRows) {

@@ -1,14 +1,16 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.aggregate.Feed;
 import io.tidemark.dataflow.aggregate.GroupTable;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.layout.RowReader;
+import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import java.util.List;
 
 /** Updates an aggregate's table, with one get and one put for each group that an epoch touches. */
-final class GroupingRunner implements NodeRunner {
+final class GroupingRunner implements NodeRunner, Unloader.Receiver {
   private final Node.Grouping node;
   private final GroupTable table;
   private final RowReader reader;
@@ -19,6 +21,12 @@ final class GroupingRunner implements NodeRunner {
     this.node = node;
     table = new GroupTable(node.spec());
     this.reader = reader;
+  }
+
+  /** Adds rows to those of the next run. */
+  @Override
+  public void add(BytesVector keys, Batch rows, Feed feed) {
+    table.add(keys, rows, feed);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.exchange.BlockReader;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Node;
@@ -77,7 +78,8 @@ public final class Lane implements Dataflow {
     for (Schedule.Task task : schedule.tasksIn(stage)) {
       running = task;
       wiring.drainDirectCombiner(task);
-      if (hasRecords(task)
+      if ((task.node() instanceof Node.Grouping && unloadBlocks(task))
+          || hasRecords(task)
           || task.node().runsWithoutInput(shard)
           || (task.node() instanceof Node.Joining join && Backlog.exists(join.backlog(), state))) {
         run(task, shard, state, epoch);
@@ -88,6 +90,25 @@ public final class Lane implements Dataflow {
     }
     running = null;
     wiring.inbox.clear();
+  }
+
+  /**
+   * Gives an aggregate the rows that came in blocks, and returns whether there were any. If they
+   * might not fit one pass they become records first, which also shrinks those of a hot key.
+   */
+  private boolean unloadBlocks(Schedule.Task task) {
+    if (wiring.inbox.isEmpty(task.blockChannel())) {
+      return false;
+    }
+    Records blocks = wiring.inbox.take(task.blockChannel());
+    long rows = BlockReader.rowCount(blocks) + wiring.inbox.size(task.firstChannel());
+    if (Passes.isOneEnough(rows)) {
+      wiring.unload(blocks, (GroupingRunner) wiring.runner(task, (int) rows));
+    } else {
+      wiring.unload(blocks, wiring.directCombiner(task, 2 * Unloader.BATCH_ROWS));
+      wiring.drainDirectCombiner(task);
+    }
+    return true;
   }
 
   private boolean hasRecords(Schedule.Task task) {

@@ -18,6 +18,10 @@ final class Passes {
 
   private Passes() {}
 
+  static boolean isOneEnough(long records) {
+    return records < 2 * RECORDS_PER_PASS;
+  }
+
   static int recordCount(List<Records> inputs) {
     int count = 0;
     for (Records records : inputs) {
@@ -30,7 +34,7 @@ final class Passes {
   static void forEach(
       Node node, List<Records> inputs, int shardCount, Consumer<List<Records>> pass) {
     int passes = recordCount(inputs) / RECORDS_PER_PASS;
-    if (passes < 2 || node instanceof Node.Sifting) {
+    if (isOneEnough(recordCount(inputs)) || node instanceof Node.Sifting) {
       pass.accept(inputs);
       return;
     }

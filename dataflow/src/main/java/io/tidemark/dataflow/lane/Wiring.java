@@ -1,10 +1,12 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.exchange.BlockReader;
 import io.tidemark.dataflow.exchange.Destination;
 import io.tidemark.dataflow.exchange.Inbox;
 import io.tidemark.dataflow.exchange.Outbox;
 import io.tidemark.dataflow.exchange.Partitioner;
+import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Input;
 import io.tidemark.dataflow.graph.Node;
@@ -17,6 +19,7 @@ import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,6 +28,8 @@ import java.util.TreeMap;
 final class Wiring {
   /** Nothing shrinks by itself, so after this many flushes all parts start small again. */
   private static final int FLUSHES_PER_LIFE = 256;
+
+  private static final int MIN_ROWS_PER_BLOCK = 8;
 
   final Inbox inbox;
   final ErrorLog errors;
@@ -39,6 +44,11 @@ final class Wiring {
   private final Rack<Combiner> sendingCombiners;
 
   private final Rack<Combiner> directCombiners;
+
+  /** By route: the two ends of the way for an aggregate's rows that are not combined. */
+  private final Rack<Shipper> shippers;
+
+  private final Rack<Unloader> unloaders;
   private final List<Rack<?>> racks;
   private int flushes;
   private boolean inStage;
@@ -58,7 +68,11 @@ final class Wiring {
         new Rack<>(budget, tasks.size(), task -> newCombiner(task, false), Combiner::drain);
     directCombiners =
         new Rack<>(budget, tasks.size(), task -> newCombiner(task, true), Combiner::drain);
-    racks = List.of(runners, senders, sendingCombiners, directCombiners);
+    List<Route> routes = schedule.routes();
+    shippers =
+        new Rack<>(budget, routes.size(), route -> newShipper(routes.get(route)), Shipper::drain);
+    unloaders = new Rack<>(budget, routes.size(), route -> newUnloader(routes.get(route)), _ -> {});
+    racks = List.of(runners, senders, sendingCombiners, directCombiners, shippers, unloaders);
   }
 
   /** Notes that the lane works on a stage until its next flush. */
@@ -85,6 +99,21 @@ final class Wiring {
     }
   }
 
+  /** Hands over the rows that came for an aggregate in blocks. */
+  void unload(Records blocks, Unloader.Receiver receiver) {
+    BitSet routes = new BitSet();
+    for (int block = 0; block < blocks.size(); block++) {
+      routes.set(BlockReader.numberOf(blocks, block));
+    }
+    routes.stream()
+        .forEach(route -> unloaders.take(route, Unloader.BATCH_ROWS).unload(blocks, receiver));
+  }
+
+  /** Returns the combiner whose groups {@link #drainDirectCombiner} brings to the inbox. */
+  Combiner directCombiner(Schedule.Task task, int rows) {
+    return directCombiners.take(task.number(), rows);
+  }
+
   /** Lets go of the parts that the budget does not cover. */
   void settle() {
     racks.forEach(Rack::settle);
@@ -92,6 +121,7 @@ final class Wiring {
 
   long pendingBytes() {
     return sendingCombiners.tools().mapToLong(Combiner::pendingBytes).sum()
+        + shippers.tools().mapToLong(Shipper::pendingBytes).sum()
         + outboxesByStage.values().stream().mapToLong(Outbox::pendingBytes).sum();
   }
 
@@ -100,7 +130,8 @@ final class Wiring {
       limits.fanOut().leave();
       inStage = false;
     }
-    sendingCombiners.tools().forEach(Combiner::drain);
+    sendingCombiners.tools().forEach(Combiner::flush);
+    shippers.tools().forEach(Shipper::drain);
     List<Dataflow.Parcel> parcels = new ArrayList<>();
     outboxesByStage.values().forEach(outbox -> outbox.drainTo(parcels));
     if (++flushes % FLUSHES_PER_LIFE == 0) {
@@ -124,7 +155,11 @@ final class Wiring {
     if (route.task().node() instanceof Node.Grouping grouping) {
       Rack<Combiner> combiners = route.direct() ? directCombiners : sendingCombiners;
       return new GroupSender(
-          route, grouping.spec(), rows -> combiners.take(route.task().number(), rows), errors);
+          route,
+          grouping.spec(),
+          rows -> combiners.take(route.task().number(), rows),
+          rows -> shippers.take(number, rows),
+          errors);
     }
     return new RowSender(
         route, destination(route.task(), route.input(), route.channel(), route.direct()), errors);
@@ -133,15 +168,30 @@ final class Wiring {
   private Combiner newCombiner(int number, boolean direct) {
     Schedule.Task task = schedule.tasks().get(number);
     Node.Grouping node = (Node.Grouping) task.node();
-    return new Combiner(node.spec(), destination(task, node.input(), task.firstChannel(), direct));
+    return new Combiner(
+        node.spec(),
+        destination(task, node.input(), task.firstChannel(), direct),
+        direct ? Long.MAX_VALUE : (long) MIN_ROWS_PER_BLOCK * shardCount);
+  }
+
+  private Shipper newShipper(Route route) {
+    Node.Grouping node = (Node.Grouping) route.task().node();
+    return new Shipper(
+        route, node, outbox(route.task()), partitioner(node, node.input()), shardCount);
+  }
+
+  private static Unloader newUnloader(Route route) {
+    return new Unloader(route, (Node.Grouping) route.task().node());
+  }
+
+  private Outbox outbox(Schedule.Task task) {
+    return outboxesByStage.computeIfAbsent(task.stage(), stage -> new Outbox(stage, shardCount));
   }
 
   private Destination destination(Schedule.Task task, Input input, int channel, boolean direct) {
     return direct
         ? inbox.destination(channel)
-        : outboxesByStage
-            .computeIfAbsent(task.stage(), stage -> new Outbox(stage, shardCount))
-            .destination(channel, partitioner(task.node(), input));
+        : outbox(task).destination(channel, partitioner(task.node(), input));
   }
 
   private Partitioner partitioner(Node node, Input input) {

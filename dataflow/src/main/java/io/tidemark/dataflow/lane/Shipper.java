@@ -1,0 +1,70 @@
+package io.tidemark.dataflow.lane;
+
+import io.tidemark.dataflow.aggregate.Feed;
+import io.tidemark.dataflow.exchange.BlockWriter;
+import io.tidemark.dataflow.exchange.Outbox;
+import io.tidemark.dataflow.exchange.Partitioner;
+import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.graph.Route;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Vector;
+import io.tidemark.types.codec.KeyCodec;
+
+/**
+ * Sends an aggregate's rows as they are, for when their keys repeat too little to be combined. A
+ * block's columns are the encoded key and then the {@link Feed#arguments}. See {@link Unloader}.
+ */
+final class Shipper {
+  private static final int ROWS_PER_BLOCK = 128;
+  private static final int MAX_ROWS = 32 << 10;
+  private static final int TYPICAL_ROW_BYTES = 16;
+
+  private final Route route;
+  private final Outbox outbox;
+  private final Partitioner partitioner;
+  private final int fullRows;
+  private final KeyCodec keyCodec;
+  private final BytesVector keys = new BytesVector();
+  private final int[] arguments;
+  private final Vector[] columns;
+  private final BlockWriter blocks;
+
+  Shipper(Route route, Node.Grouping node, Outbox outbox, Partitioner partitioner, int shardCount) {
+    this.route = route;
+    this.outbox = outbox;
+    this.partitioner = partitioner;
+    fullRows = Math.min(MAX_ROWS, ROWS_PER_BLOCK * shardCount);
+    keyCodec = KeyCodec.of(node.spec().keyTypes());
+    arguments = Feed.of(node.spec(), route.edge().pipeline().outputs()).arguments();
+    columns = new Vector[1 + arguments.length];
+    columns[0] = keys;
+    blocks = new BlockWriter(columns.length);
+  }
+
+  /** Takes rows that have the feed's columns and no weights, unless blocks cannot hold them. */
+  boolean add(Batch rows) {
+    keys.clear();
+    keyCodec.encode(rows, keys);
+    for (int i = 0; i < arguments.length; i++) {
+      columns[1 + i] = rows.column(arguments[i]);
+    }
+    boolean added = blocks.add(columns, rows.size(), partitioner.shardsOf(keys));
+    if (blocks.size() >= fullRows) {
+      drain();
+    }
+    return added;
+  }
+
+  int size() {
+    return blocks.size();
+  }
+
+  long pendingBytes() {
+    return (long) TYPICAL_ROW_BYTES * size();
+  }
+
+  void drain() {
+    blocks.drainTo(outbox, route.task().blockChannel(), route.number());
+  }
+}

@@ -1,0 +1,55 @@
+package io.tidemark.dataflow.lane;
+
+import io.tidemark.dataflow.aggregate.Feed;
+import io.tidemark.dataflow.exchange.BlockReader;
+import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.graph.Route;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Vector;
+
+/** Turns the blocks that the {@link Shipper}s of one route sent to a shard into batches. */
+final class Unloader {
+  static final int BATCH_ROWS = 2048;
+
+  private final int route;
+  private final Feed feed;
+  private final BytesVector keys = new BytesVector();
+  private final Vector[] feedColumns;
+  private final Vector[] columns;
+  private final BlockReader reader;
+
+  /** Takes an aggregate's rows with their encoded keys. The batch has only the feed's arguments. */
+  interface Receiver {
+    void add(BytesVector keys, Batch rows, Feed feed);
+  }
+
+  Unloader(Route route, Node.Grouping node) {
+    this.route = route.number();
+    feed = Feed.of(node.spec(), route.edge().pipeline().outputs());
+    feedColumns =
+        Batch.vectorsOf(feed.columns().stream().map(node.spec().inputTypes()::get).toList());
+    int[] arguments = feed.arguments();
+    columns = new Vector[1 + arguments.length];
+    columns[0] = keys;
+    for (int i = 0; i < arguments.length; i++) {
+      columns[1 + i] = feedColumns[arguments[i]];
+    }
+    reader = new BlockReader(columns.length);
+  }
+
+  /** Hands over the rows of this route's blocks, and passes over the others. */
+  void unload(Records blocks, Receiver receiver) {
+    for (int block = 0; block < blocks.size(); block++) {
+      if (BlockReader.numberOf(blocks, block) == route) {
+        reader.add(blocks, block);
+      }
+      int rows = reader.size();
+      if (rows >= (block == blocks.size() - 1 ? 1 : BATCH_ROWS)) {
+        reader.drainTo(columns);
+        receiver.add(keys, new Batch(feedColumns, rows), feed);
+      }
+    }
+  }
+}
