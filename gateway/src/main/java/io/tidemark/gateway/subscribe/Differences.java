@@ -1,0 +1,134 @@
+package io.tidemark.gateway.subscribe;
+
+import io.tidemark.client.Snapshot;
+import io.tidemark.query.ChangedRows;
+import io.tidemark.query.Cursor;
+import io.tidemark.query.ShardAccess;
+import io.tidemark.query.Step;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.codec.RowCodec;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Computes results and their changes, in turns on the subscriptions' thread. */
+final class Differences {
+  /** A result up to this size is kept, for new subscribers and to compare the next one with. */
+  static final long KEPT_BYTES = 1 << 20;
+
+  private final Executor thread;
+  private final long maxBytes;
+
+  /** A query at an epoch, with its result if that is kept. */
+  record Position(Followed query, Snapshot epoch, @Nullable Rows result) {}
+
+  Differences(Executor thread, long maxBytes) {
+    this.thread = thread;
+    this.maxBytes = maxBytes;
+  }
+
+  /** Reads a result, but stops once it is too large to keep. */
+  CompletableFuture<Rows> start(Followed query, Snapshot epoch) {
+    return new Reading(query, query.open(epoch, epoch), 1, new Rows(), KEPT_BYTES).start();
+  }
+
+  /**
+   * Returns what turns one result into a later one.
+   *
+   * @param rereads whether to read a kept result again even if the shards could name its changes
+   */
+  @SuppressWarnings("ReferenceEquality") // A query that still suits is the same object.
+  CompletableFuture<Rows> between(Position from, Followed query, Snapshot epoch, boolean rereads) {
+    Followed.Planned planned = query.planned();
+    Rows kept = from.result();
+    long earlier = from.epoch().epoch();
+    if (planned == from.query().planned() && planned.linear() && planned.query().scans() && !(rereads && kept != null)) {
+      return add(query, epoch, new ChangedRows(epoch, earlier, false), 1, new Rows())
+          .thenCompose(rows -> add(query, epoch, new ChangedRows(epoch, earlier, true), -1, rows));
+    }
+    CompletableFuture<Rows> later = add(query, epoch, epoch, 1, new Rows());
+    if (kept == null) {
+      return later.thenCompose(rows -> add(from.query(), from.epoch(), from.epoch(), -1, rows));
+    }
+    return later.thenApply(rows -> {
+      rows.addAll(kept, -1);
+      return rows;
+    });
+  }
+
+  private CompletableFuture<Rows> add(Followed query, Snapshot epoch, ShardAccess shards, int sign, Rows into) {
+    return new Reading(query, query.open(epoch, shards), sign, into, maxBytes)
+        .start()
+        .thenApply(rows -> {
+          if (rows.bytes() > maxBytes) {
+            throw new SqlException(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                "the changes to compare take more than the %d MB that this gateway has for them; subscribe again, or to fewer rows"
+                    .formatted(maxBytes >> 20));
+          }
+          return rows;
+        });
+  }
+
+  /** Adds a cursor's rows to a multiset, until they end or it has passed a size. */
+  private final class Reading implements Runnable {
+    private final CompletableFuture<Rows> result = new CompletableFuture<>();
+    private final BytesVector encoded = new BytesVector();
+    private final RowCodec codec;
+    private final Cursor cursor;
+    private final int sign;
+    private final Rows into;
+    private final long enoughBytes;
+
+    Reading(Followed query, Cursor cursor, int sign, Rows into, long enoughBytes) {
+      codec = RowCodec.of(query.types());
+      this.cursor = cursor;
+      this.sign = sign;
+      this.into = into;
+      this.enoughBytes = enoughBytes;
+    }
+
+    CompletableFuture<Rows> start() {
+      run();
+      return result;
+    }
+
+    @Override
+    public void run() {
+      try {
+        if (advance()) {
+          cursor.close();
+          result.complete(into);
+        }
+      } catch (RuntimeException | StackOverflowError e) {
+        cursor.close();
+        result.completeExceptionally(e);
+      }
+    }
+
+    private boolean advance() {
+      while (into.bytes() <= enoughBytes) {
+        switch (cursor.next()) {
+          case Step.Rows(Batch batch) -> {
+            encoded.clear();
+            codec.encode(batch, encoded);
+            for (int i = 0; i < encoded.size; i++) {
+              into.add(encoded.bytes(i), sign);
+            }
+          }
+          case Step.Wait(var ready) -> {
+            var _ = ready.whenCompleteAsync((_, _) -> run(), thread);
+            return false;
+          }
+          case Step.Done _ -> {
+            return true;
+          }
+        }
+      }
+      return true;
+    }
+  }
+}

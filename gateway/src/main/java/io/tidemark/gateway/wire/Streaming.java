@@ -1,0 +1,107 @@
+package io.tidemark.gateway.wire;
+
+import io.tidemark.gateway.copy.CopyOptions;
+import io.tidemark.gateway.copy.CopyWriter;
+import io.tidemark.gateway.execution.Subscribing;
+import io.tidemark.gateway.session.Waiter;
+import io.tidemark.gateway.subscribe.Chunk;
+import io.tidemark.gateway.subscribe.Subscription;
+import io.tidemark.types.Batch;
+import io.tidemark.types.Column;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a subscription's rows as they come, as a result or as the data of COPY. */
+final class Streaming {
+  private static final int CHUNKS_PER_TURN = 16;
+
+  private final Client client;
+  private final Subscription subscription;
+  private final List<Column> columns;
+  private final Formats formats;
+  private final @Nullable CopyWriter writer;
+
+  /** Equal for the subscribers that get the same bytes. */
+  private final Object encoding;
+
+  private @Nullable Chunk chunk;
+  private int row;
+  private long rowsSent;
+
+  Streaming(Client client, Subscribing execution, Formats formats, @Nullable Map<String, String> copy) {
+    this.client = client;
+    this.formats = formats;
+    subscription = execution.subscription();
+    columns = execution.columns();
+    writer = copy == null ? null : new CopyWriter(CopyOptions.of(copy), columns);
+    encoding = copy == null ? Arrays.toString(formats.binary()) : copy;
+    if (writer != null) {
+      client.out().startCopyOut(writer);
+    }
+  }
+
+  boolean isCopy() {
+    return writer != null;
+  }
+
+  /** A client that fetches {@code limit} rows at a time gets fewer rather than wait for more. */
+  Running.Progress advance(long limit) {
+    long most = isCopy() ? Long.MAX_VALUE : limit;
+    Waiter waiter = client.session().waiter();
+    for (int turn = 0; client.out().hasRoom(); turn++) {
+      if (rowsSent == most) {
+        return suspend();
+      }
+      if (turn == CHUNKS_PER_TURN) {
+        waiter.yieldToOthers();
+        break;
+      }
+      if (chunk == null || row == chunk.rows().size()) {
+        chunk = subscription.next();
+        row = 0;
+      }
+      if (chunk != null) {
+        send(chunk, most - rowsSent);
+      } else if (rowsSent > 0 && most != Long.MAX_VALUE) {
+        return suspend();
+      } else {
+        waiter.await(subscription.awaited());
+        break;
+      }
+    }
+    client.out().flushSoon();
+    return Running.Progress.BLOCKED;
+  }
+
+  private Running.Progress suspend() {
+    rowsSent = 0;
+    return Running.Progress.SUSPENDED;
+  }
+
+  private void send(Chunk from, long wanted) {
+    Batch rows = from.rows();
+    int count = (int) Math.min(wanted, rows.size() - row);
+    byte[] shared = count == rows.size() ? from.encodings().get(encoding) : null;
+    if (shared != null) {
+      client.out().repeat(shared);
+    } else if (count == rows.size()) {
+      from.encodings().put(encoding, client.out().record(() -> encode(rows, count)));
+    } else {
+      encode(rows, count);
+    }
+    row += count;
+    rowsSent += count;
+  }
+
+  private void encode(Batch rows, int count) {
+    for (int i = row; i < row + count; i++) {
+      if (writer != null) {
+        client.out().copyRow(writer, rows, i);
+      } else {
+        client.out().dataRow(columns, formats, rows, i);
+      }
+    }
+  }
+}
