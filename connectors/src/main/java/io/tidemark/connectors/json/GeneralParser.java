@@ -96,6 +96,10 @@ final class GeneralParser {
   }
 
   private static JsonParser open(CharBuffer event) {
+    // A byte-order mark becomes white space.
+    if (event.limit() > 0 && event.get(0) == '\uFEFF') {
+      event.put(0, ' ');
+    }
     return JSON.createParser(ObjectReadContext.empty(), event.array(), 0, event.limit());
   }
 

@@ -11,9 +11,17 @@ import java.util.TreeSet;
 
 /** The options of one COPY, with PostgreSQL's defaults. */
 public record CopyOptions(
-    boolean csv, boolean header, byte delimiter, byte quote, byte escape, byte[] nullText) {
+    boolean csv, Header heading, byte delimiter, byte quote, byte escape, byte[] nullText) {
   private static final List<String> KNOWN =
       List.of("format", "header", "delimiter", "null", "quote", "escape", "encoding", "freeze");
+
+  /** What the HEADER option says of the first line. */
+  public enum Header {
+    UNSTATED,
+    ABSENT,
+    PRESENT,
+    MATCH
+  }
 
   /** Checks the options as they were written. */
   public static CopyOptions of(Map<String, String> options) {
@@ -40,14 +48,18 @@ public record CopyOptions(
     }
     return new CopyOptions(
         csv,
-        hasHeader(options.getOrDefault("header", "false")),
+        options.containsKey("header") ? heading(options.get("header")) : Header.UNSTATED,
         delimiter,
         quote,
         character(options, "escape", quote),
         nullText.getBytes(StandardCharsets.UTF_8));
   }
 
-  boolean meansNull(byte[] bytes, int from, int to) {
+  boolean header() {
+ return heading == Header.PRESENT || heading == Header.MATCH;
+ }
+
+ boolean meansNull(byte[] bytes, int from, int to) {
     return Arrays.equals(bytes, from, to, nullText, 0, nullText.length);
   }
 
@@ -60,10 +72,11 @@ public record CopyOptions(
     };
   }
 
-  private static boolean hasHeader(String value) {
+  private static Header heading(String value) {
     return switch (value.toLowerCase(Locale.ROOT)) {
-      case "", "true", "on", "1" -> true;
-      case "false", "off", "0" -> false;
+      case "", "true", "on", "1" -> Header.PRESENT;
+      case "false", "off", "0" -> Header.ABSENT;
+ case "match" -> Header.MATCH;
       default -> throw SqlException.unsupported("COPY with HEADER " + value);
     };
   }

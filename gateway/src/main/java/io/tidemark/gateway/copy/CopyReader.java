@@ -1,5 +1,6 @@
 package io.tidemark.gateway.copy;
 
+import java.nio.charset.StandardCharsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -16,12 +17,17 @@ import java.util.function.Consumer;
 public final class CopyReader {
   private static final int BATCH_ROWS = 1024;
   private static final int MAX_LINE_BYTES = 16 << 20;
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
+
+  /** A title and a few notes may stand above a spreadsheet's header. */
+  private static final int ROWS_THAT_MAY_BE_HEADERS = 10;
 
   private final CopyOptions options;
   private final Relation.Table table;
   private final List<Integer> columns;
   private final Consumer<Batch> sink;
   private final FieldSplitter splitter;
+  private final Headings headings;
   private final Vector[] vectors;
   private int batchRows;
   private long rowCount;
@@ -29,6 +35,8 @@ public final class CopyReader {
   private byte[] line = new byte[256];
   private int length;
   private long linesRead;
+  private int breaksInQuotes;
+  private boolean sawHeader;
   private boolean quoted;
   private boolean escaped;
   private boolean afterCarriageReturn;
@@ -46,6 +54,7 @@ public final class CopyReader {
     this.columns = columns;
     this.sink = sink;
     splitter = new FieldSplitter(options);
+    headings = new Headings(columns.stream().map(i -> table.columns().get(i).name()).toList());
     vectors = Batch.vectorsOf(table.types());
   }
 
@@ -93,6 +102,10 @@ public final class CopyReader {
       line = Arrays.copyOf(line, 2 * length);
     }
     line[length++] = b;
+    breaksInQuotes += b == '\n' ? 1 : 0;
+    if (linesRead == 0 && Arrays.equals(line, 0, length, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)) {
+      length = 0;
+    }
     if (escaped) {
       escaped = false;
     } else if (!options.csv()) {
@@ -107,32 +120,56 @@ public final class CopyReader {
   private void endLine() {
     linesRead++;
     sawEndMarker = isEndMarker(line, 0, length);
-    if (!sawEndMarker && !(options.header() && linesRead == 1)) {
+    if (!sawEndMarker) {
       try {
-        addRow(splitter.split(line, length));
+        readLine(splitter.split(line, length));
       } catch (SqlException e) {
         throw badLine(e.state(), e.getMessage(), linesRead);
       }
     }
-    length = 0;
-    if (batchRows == BATCH_ROWS) {
+    linesRead += breaksInQuotes;
+ breaksInQuotes = 0;
+ length = 0;
+ if (batchRows == BATCH_ROWS) {
       flush();
     }
   }
 
-  private void addRow(BytesVector fields) {
-    if (fields.size != columns.size()) {
-      throw new SqlException(
-          SqlState.BAD_COPY_FILE_FORMAT,
-          fields.size > columns.size()
-              ? "extra data after last expected column"
-              : "missing data for column \"%s\"".formatted(column(fields.size).name()));
+  private void readLine(BytesVector fields) {
+    // With one column, an empty line is a row.
+    if (fields.size == 1 && columns.size() > 1 && lineAsText().isBlank()) {
+      return;
     }
-    for (int i = 0; i < fields.size; i++) {
-      if (!fields.isNull(i)) {
-        Vector into = vectors[columns.get(i)];
-        TextFormat.parse(column(i).type(), fields.data, fields.starts[i], fields.lengths[i], into);
+    if (options.header() && !sawHeader) {
+      sawHeader = true;
+      headings.checkHeader(fields, options.heading() == CopyOptions.Header.MATCH);
+      return;
+    }
+    if (fields.size != columns.size()) {
+      throw headings.wrongCount(fields, lineAsText(), options.delimiter());
+    }
+    boolean unsure = options.heading() == CopyOptions.Header.UNSTATED || options.heading() == CopyOptions.Header.PRESENT;
+    if (options.csv() && unsure && rowCount < ROWS_THAT_MAY_BE_HEADERS) {
+      headings.checkIsData(fields);
+    }
+    addRow(fields);
+  }
+
+  private String lineAsText() {
+    return new String(line, 0, length, StandardCharsets.UTF_8);
+  }
+
+  private void addRow(BytesVector fields) {
+    int i = 0;
+    try {
+      for (; i < fields.size; i++) {
+        if (!fields.isNull(i)) {
+          Vector into = vectors[columns.get(i)];
+          TextFormat.parse(column(i).type(), fields.data, fields.starts[i], fields.lengths[i], into);
+        }
       }
+    } catch (SqlException e) {
+      throw new SqlException(e.state(), "column \"%s\": %s".formatted(column(i).name(), e.getMessage()));
     }
     batchRows++;
     rowCount++;

@@ -44,9 +44,30 @@ class CopyFormatTest {
   @Test
   void namesTheLineThatIsWrong() {
     assertThatThrownBy(() -> read(CSV, "a,b\nc\n"))
-        .hasMessage("missing data for column \"b\" (COPY t, line 2)");
+        .hasMessage("missing data for column \"b\": the line has 1 of 2 fields (COPY t, line 2)");
+    assertThatThrownBy(() -> read(CSV, "\"x\ny\",z\r\n\r\nc;d\r\n"))
+        .hasMessageEndingWith("it may need DELIMITER ';' (COPY t, line 4)");
     assertThatThrownBy(() -> read(CSV, "a,b,c\n")).hasMessageStartingWith("extra data");
     assertThatThrownBy(() -> read(CSV, "a,\"b\n")).hasMessageStartingWith("unterminated");
+  }
+
+  @Test
+  void aByteOrderMarkAndBlankLinesAreNoData() {
+    assertThat(read(CSV, "\uFEFF\"x\",y\r\n \r\n,\r\n\r\n")).containsExactly("x", "y", null, null);
+  }
+
+  @Test
+  void aHeaderIsNeverLoadedOrTakenForAnotherOrder() {
+    assertThat(read(withHeader("true"), "first,second\nx,y")).containsExactly("x", "y");
+    assertThat(read(withHeader("false"), "a,b")).containsExactly("a", "b");
+    assertThatThrownBy(() -> read(CSV, "A,B\nx,y")).hasMessageContaining("this line is a header");
+    assertThatThrownBy(() -> read(withHeader("true"), "Title,\na,b\nx,y")).hasMessageEndingWith("line 2)");
+    assertThatThrownBy(() -> read(withHeader("true"), "b,a\ny,x")).hasMessageStartingWith("the header has (b, a)");
+    assertThatThrownBy(() -> read(withHeader("match"), "a,c\nx,y")).hasMessageStartingWith("the header has (a, c)");
+  }
+
+  private static Map<String, String> withHeader(String value) {
+    return Map.of("format", "csv", "header", value);
   }
 
   @Test

@@ -61,8 +61,8 @@ final class DateTimeText {
       throw SqlException.unsupported("the date or time '" + word + "'");
     }
     Matcher parts = GENERAL.matcher(text.trim());
-    if (!parts.matches()) {
-      throw TextFormat.invalid(SqlState.INVALID_DATETIME_FORMAT, type, text);
+    if (!parts.matches() && !parts.reset(DateSpellings.yearFirst(text.trim())).matches()) {
+ throw TextFormat.invalid(SqlState.INVALID_DATETIME_FORMAT, type, text);
     }
     try {
       LocalDate date = date(parts);

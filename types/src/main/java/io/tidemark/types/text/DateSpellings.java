@@ -1,0 +1,41 @@
+package io.tidemark.types.text;
+
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.time.Month;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Rewrites the dates whose month is a word, and explains why those in other orders are refused. */
+final class DateSpellings {
+  private static final String WEEKDAY = "(?i)(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,?\\s+)?";
+  private static final String REST = "(?<year>\\d{4}),?(?<rest>\\s.*|)";
+  private static final List<Pattern> WITH_NAME =
+      List.of(
+          Pattern.compile(WEEKDAY + "(?<day>\\d\\d?)[ -](?<month>[a-z]{3,9})[ -]" + REST),
+          Pattern.compile(WEEKDAY + "(?<month>[a-z]{3,9}) (?<day>\\d\\d?),? " + REST));
+  private static final Pattern YEAR_LAST = Pattern.compile("\\d\\d?[-/.]\\d\\d?[-/.]\\d{2,4}\\b.*");
+
+  private DateSpellings() {}
+
+  /** Returns text such as {@code Fri, 01 Mar 2024 12:00} with the year first, and other text as it is. */
+  static String yearFirst(String text) {
+    if (YEAR_LAST.matcher(text).matches()) {
+      throw new SqlException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "the date \"%s\" could have the day or the month first; write it as YYYY-MM-DD".formatted(text));
+    }
+    for (Pattern spelling : WITH_NAME) {
+      Matcher parts = spelling.matcher(text);
+      String word = parts.matches() ? parts.group("month").toUpperCase(Locale.ROOT) : "?";
+      for (Month month : Month.values()) {
+        if (month.name().startsWith(word)) {
+          return "%s-%d-%s%s".formatted(parts.group("year"), month.getValue(), parts.group("day"), parts.group("rest"));
+        }
+      }
+    }
+    return text;
+  }
+}
