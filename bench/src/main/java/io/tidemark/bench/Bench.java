@@ -1,5 +1,6 @@
 package io.tidemark.bench;
 
+import io.tidemark.bench.dashboards.DashboardsCommand;
 import io.tidemark.bench.backoffice.BackofficeCommand;
 import io.tidemark.bench.failover.FailoverCommand;
 import io.tidemark.bench.flink.FlinkCommand;
@@ -25,7 +26,8 @@ import picocli.CommandLine.Command;
       LargeStateCommand.class,
       QueriesCommand.class,
       BackofficeCommand.class,
-      NexmarkCommand.class,
+      DashboardsCommand.class,
+ NexmarkCommand.class,
       FlinkCommand.class,
       SourcesCommand.class
     })

@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.gateway.subscribe.Subscriptions;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -60,6 +61,7 @@ public final class Gateway implements AutoCloseable {
 
   private final EventLoopGroup loops;
   private final ExecutorService background;
+  private final Subscriptions subscriptions;
   private final ChannelFuture listening;
 
   private Gateway(
@@ -90,6 +92,9 @@ public final class Gateway implements AutoCloseable {
                 () -> validateSource.accept(source), Thread::startVirtualThread);
     Map<Executor, Services> services = new HashMap<>();
     Capacity capacity = new Capacity(limits.memoryBytes(), limits.scans());
+    subscriptions =
+        new Subscriptions(cluster, capacity, limits.memoryBytes() / 2,
+            Thread.ofPlatform().name("subscriptions").stackSize(PLANNER_STACK_BYTES).daemon().factory());
     for (EventExecutor executor : loops) {
       EventLoop loop = (EventLoop) executor;
       Admission admission =
@@ -103,8 +108,7 @@ public final class Gateway implements AutoCloseable {
               new PlanCache(background),
               admission,
               turns,
-              capacity,
-              background,
+              capacity, subscriptions, background,
               validation));
     }
     listening =
@@ -159,6 +163,7 @@ public final class Gateway implements AutoCloseable {
   public void close() {
     loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     background.shutdownNow();
+    subscriptions.close();
   }
 
   private static final class Acceptor extends ChannelInitializer<Channel> {

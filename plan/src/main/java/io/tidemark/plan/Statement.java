@@ -1,5 +1,7 @@
 package io.tidemark.plan;
 
+import io.tidemark.types.SqlType;
+import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
@@ -118,6 +120,23 @@ public sealed interface Statement {
 
   /** COPY TO STDOUT. */
   record CopyOut(Query query, Map<String, String> options) implements Statement {}
+
+  /**
+   * SUBSCRIBE.
+   *
+   * @param sql the query's text, to be bound again when definitions change
+   * @param after the pinned epoch to resume from
+   * @param copy the options of the COPY around it, if there is one
+   */
+  record Subscribe(Query query, String sql, @Nullable Long after, @Nullable Long pinEveryMicros, @Nullable Map<String, String> copy) implements Statement {
+    /** Returns the columns of the stream. */
+    public List<Column> columns() {
+      return Stream.concat(
+              Stream.of(new Column("tm_epoch", SqlType.BIGINT), new Column("tm_change", SqlType.TEXT)),
+              query.columns().stream())
+          .toList();
+    }
+  }
 
   /** BEGIN or START TRANSACTION. */
   record Begin(boolean readOnly) implements Statement {}

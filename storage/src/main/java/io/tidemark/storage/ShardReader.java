@@ -34,4 +34,14 @@ public interface ShardReader {
   default ShardReader inMemory() {
     return this;
   }
+
+  /**
+   * Returns a reader for one thread of only the rows that differ between this epoch and an earlier
+   * one. It throws {@link EpochGone} if this copy does not hold that.
+   *
+   * @param before whether it shows them as the earlier epoch has them
+   */
+  default ShardReader changedSince(long earlierEpoch, boolean before) {
+    throw new EpochGone("only a snapshot has earlier epochs");
+  }
 }

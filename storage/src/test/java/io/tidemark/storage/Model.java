@@ -35,6 +35,14 @@ final class Model {
     return copy;
   }
 
+  /** Returns the rows that another model lacks or has another value for. */
+  Model without(Model other) {
+    Model rest = copy();
+    rest.tables.forEach((table, rows) ->
+        rows.entrySet().removeIf(row -> Arrays.equals(row.getValue(), other.tables.get(table).get(row.getKey()))));
+    return rest;
+  }
+
   long liveBytes() {
     return tables.values().stream()
         .flatMap(rows -> rows.entrySet().stream())

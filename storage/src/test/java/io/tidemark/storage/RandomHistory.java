@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.Simulation;
@@ -201,7 +202,10 @@ final class RandomHistory {
   private void check(TestNode node) {
     for (int shard = 0; shard < SHARDS; shard++) {
       Shard copy = node.store.shard(shard);
-      for (Stamp stamp : chain.headMap(committed, true).values()) {
+      if (copy != null) {
+ checkChanges(copy, shard);
+ }
+ for (Stamp stamp : chain.headMap(committed, true).values()) {
         ShardReader reader = copy == null ? null : copy.snapshot(stamp);
         if (inService.contains(node) && (stamp.epoch() >= floor || pins.contains(stamp.epoch()))) {
           assertThat(reader).as("%s on %s", stamp, node.machine).isNotNull();
@@ -211,6 +215,21 @@ final class RandomHistory {
           models.get(stamp).get(shard).check(reader, random, keyCount);
         }
       }
+    }
+  }
+
+  /** Draws from its own generator, so that a seed's history does not depend on it. */
+  private void checkChanges(Shard copy, int shard) {
+    RandomGenerator draws = new SplittableRandom(committed);
+    List<Stamp> held = chain.headMap(committed, true).values().stream().filter(stamp -> copy.snapshot(stamp) != null).toList();
+    if (held.size() > 1) {
+      int index = draws.nextInt(1, held.size());
+      Stamp from = held.get(draws.nextInt(index));
+      Model earlier = models.get(from).get(shard);
+      Model later = models.get(held.get(index)).get(shard);
+      ShardReader reader = copy.snapshot(held.get(index));
+      earlier.without(later).check(reader.changedSince(from.epoch(), true), draws, keyCount);
+      later.without(earlier).check(reader.changedSince(from.epoch(), false), draws, keyCount);
     }
   }
 

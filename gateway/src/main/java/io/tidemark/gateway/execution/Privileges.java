@@ -44,7 +44,7 @@ final class Privileges {
               && change.administrator() == null;
       case Statement.Ddl _, Statement.Write _, Statement.CopyIn _ -> false;
       case Statement.Query _ -> plan.calls().stream().allMatch(Privileges::isForEverybody);
-      case Statement.CopyOut _, Statement.Explain _ -> true;
+      case Statement.CopyOut _, Statement.Explain _, Statement.Subscribe _ -> true;
       case Statement.Begin _, Statement.Commit _, Statement.Rollback _, Statement.Savepoint _ ->
           true;
       case Statement.SetVariable _, Statement.Show _ -> true;

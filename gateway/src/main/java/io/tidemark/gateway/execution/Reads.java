@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Snapshot;
@@ -24,7 +25,7 @@ final class Reads {
     if (session.transaction().hasWritten() && planning.plan().usesShards()) {
       throw SqlException.unsupported("a read after a write in the same transaction");
     }
-    checkStaleness(query, snapshot, session.variables().current().maxStaleness());
+    checkStaleness(query.reads(), snapshot, session.variables().current().maxStaleness());
     if (query.scans()) {
       planning.startScan();
     }
@@ -44,11 +45,11 @@ final class Reads {
         snapshot::rows);
   }
 
-  private static void checkStaleness(PreparedQuery query, Snapshot snapshot, Duration limit) {
+  static void checkStaleness(List<RelationId> reads, Snapshot snapshot, Duration limit) {
     if (limit.isZero()) {
       return;
     }
-    for (RelationId relation : query.reads()) {
+    for (RelationId relation : reads) {
       Duration staleness = snapshot.staleness(relation);
       if (staleness.compareTo(limit) > 0) {
         throw new SqlException(

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.client.Cluster;
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Capacity;
@@ -23,5 +24,6 @@ public record Services(
     Admission admission,
     Turns turns,
     Capacity capacity,
+ Subscriptions subscriptions,
     Executor background,
     Function<Relation.Source, CompletableFuture<?>> validateSource) {}

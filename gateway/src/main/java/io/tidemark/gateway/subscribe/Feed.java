@@ -71,6 +71,9 @@ final class Feed {
   CompletableFuture<?> step(Snapshot epoch) {
     Differences.Position from = position;
     if (closed || (from != null && from.epoch().epoch() >= epoch.epoch())) {
+      if (from != null) {
+        admit(from);
+      }
       return Waiter.NOW;
     }
     Snapshot.Hold next = epoch.hold();
@@ -162,9 +165,7 @@ final class Feed {
     boolean keeps = result != null && result.bytes() <= Differences.KEPT_BYTES && all.hasRoomToKeep(result.bytes() - keptBytes);
     Differences.Position reached = new Differences.Position(query, epoch, keeps ? result : null);
     moveTo(reached, next);
-    if (!joiners.isEmpty()) {
-      admit(reached);
-    }
+    admit(reached);
     all.shedIfShort();
   }
 
@@ -180,6 +181,9 @@ final class Feed {
   }
 
   private void admit(Differences.Position at) {
+ if (joiners.isEmpty()) {
+ return;
+ }
     Update snapshot = at.result() == null ? null : Update.of(at.result(), at.epoch(), at.query().types(), all.usedBytes);
     for (Iterator<Joiner> waiting = joiners.iterator(); waiting.hasNext(); ) {
       Joiner joiner = waiting.next();

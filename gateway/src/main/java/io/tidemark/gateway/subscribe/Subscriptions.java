@@ -55,6 +55,7 @@ public final class Subscriptions implements AutoCloseable {
   private final LinkedHashMap<PlanKey, Followed.Planned> plans = new LinkedHashMap<>();
   private @Nullable Snapshot confirmed;
   private boolean confirming;
+  private boolean joined;
   private boolean ticking;
   private long ticks;
   private int scans;
@@ -82,7 +83,8 @@ public final class Subscriptions implements AutoCloseable {
   void join(Request request, Feed.Joiner joiner) {
     thread.execute(() -> {
       feeds.compute(request, (_, feed) -> feed == null || feed.isClosed() ? new Feed(this, request) : feed).add(joiner);
-      if (!ticking) {
+      joined = true;
+ if (!ticking) {
         ticking = true;
         tick();
       }
@@ -128,7 +130,8 @@ public final class Subscriptions implements AutoCloseable {
       return;
     }
     var _ = thread.schedule(this::tick, TICK.toNanos(), TimeUnit.NANOSECONDS);
-    if (!confirming && (confirmed == null || cluster.newest().epoch() > confirmed.epoch())) {
+    if (!confirming && (joined || confirmed == null || cluster.newest().epoch() > confirmed.epoch())) {
+ joined = false;
       confirming = true;
       cluster.confirm(thread, new Round());
     }

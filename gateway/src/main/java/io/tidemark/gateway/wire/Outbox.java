@@ -1,5 +1,6 @@
 package io.tidemark.gateway.wire;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -230,6 +231,17 @@ final class Outbox {
   void copyRow(CopyWriter writer, Batch batch, int row) {
     writer.writeRow(batch, row, begin('d'));
     end();
+  }
+
+  /** Returns the messages that an action writes, for other connections to {@link #repeat}. */
+  byte[] record(Runnable writing) {
+    int start = complete;
+    writing.run();
+    return ByteBufUtil.getBytes(out, start, complete - start);
+  }
+
+  void repeat(byte[] messages) {
+    complete = buffer().writeBytes(messages).writerIndex();
   }
 
   void error(String severity, SqlException error, @Nullable String detail) {

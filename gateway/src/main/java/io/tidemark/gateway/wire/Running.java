@@ -1,5 +1,8 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.gateway.session.Setting;
+import java.util.Map;
+import io.tidemark.gateway.execution.Subscribing;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.copy.CopyReader;
@@ -41,6 +44,7 @@ final class Running implements AutoCloseable {
   private final Execution execution;
   private final Formats formats;
   private final List<Column> columns;
+  private @Nullable Streaming streaming;
   private boolean receiving;
   private @Nullable Batch batch;
   private int row;
@@ -62,8 +66,24 @@ final class Running implements AutoCloseable {
     }
   }
 
+  /** Describes the result of a simple query, if it has one. */
+  void describe() {
+    if (execution instanceof Subscribing subscribing
+        && subscribing.copy() == null
+        && client.session().variables().current().get(Setting.APPLICATION_NAME).equals("psql")) {
+      // psql shows a result only once it has ended, but the data of COPY as it comes.
+      streaming = new Streaming(client, subscribing, formats, Map.of("header", "true"));
+    } else if (planning.plan().columns() != null) {
+      client.out().rowDescription(columns, formats);
+    }
+  }
+
   /** Goes on until the statement has sent {@code limit} rows since it was last suspended. */
   Progress advance(long limit) {
+    if (execution instanceof Subscribing subscribing) {
+      streaming = streaming != null ? streaming : new Streaming(client, subscribing, formats, subscribing.copy());
+      return streaming.advance(limit);
+    }
     if (receiving && execution instanceof CopyingIn copy && !receive(copy.reader())) {
       return Progress.BLOCKED;
     }

@@ -84,9 +84,7 @@ final class SimpleQuery implements Task {
       throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
     }
     Running started = new Running(client, planning, NO_PARAMETERS, Formats.TEXT, isLast());
-    if (plan.columns() != null) {
-      client.out().rowDescription(plan.columns(), Formats.TEXT);
-    }
+    started.describe();
     return started;
   }
 

@@ -43,7 +43,7 @@ class CopyFormatTest {
 
   @Test
   void namesTheLineThatIsWrong() {
-    assertThatThrownBy(() -> read(CSV, "a,b\nc\n"))
+    assertThatThrownBy(() -> read(CSV, "x,y\nc\n"))
         .hasMessage("missing data for column \"b\": the line has 1 of 2 fields (COPY t, line 2)");
     assertThatThrownBy(() -> read(CSV, "\"x\ny\",z\r\n\r\nc;d\r\n"))
         .hasMessageEndingWith("it may need DELIMITER ';' (COPY t, line 4)");

@@ -8,6 +8,7 @@ public enum RequestKind {
   GET_KEYS(1),
   SCAN_PREFIXES(2),
   SCAN_PAGE(3),
+  READ_CHANGED(16),
   CHANGE_ROWS(4),
   RUN_STATEMENT(5);
 

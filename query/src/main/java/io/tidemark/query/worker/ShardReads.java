@@ -36,6 +36,10 @@ public final class ShardReads {
     RequestKind kind = RequestKind.read(in);
     return switch (kind) {
       case GET_KEYS, SCAN_PREFIXES -> KeyRead.serve(kind, in, shard);
+      case READ_CHANGED -> {
+        ShardReader changed = shard.changedSince(in.readLong(), in.readBoolean());
+        yield read(in.readBytes(), changed);
+      }
       case SCAN_PAGE -> {
         PageRequest page = PageRequest.decode(in);
         Spares<PageRunner> spares = runners.get(ByteBuffer.wrap(page.fragment()));

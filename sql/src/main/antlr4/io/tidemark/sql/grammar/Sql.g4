@@ -7,7 +7,12 @@ tokens { NAME, QUOTED_NAME, STRING, NUMBER, PARAMETER, OPERATOR, STRAY }
 
 script: statement? (';' statement?)* EOF;
 
-statement: query | definition | write | copy | session | explain;
+statement: query | definition | write | copy | session | explain | subscribe;
+
+subscribe
+  : 'subscribe' 'to'? (qualifiedName | '(' query ')')
+      ('after' after=NUMBER)? ('pin' 'every' every=STRING)?
+  ;
 
 explain: 'explain' (query | 'materialized' 'view' qualifiedName | definition);
 
@@ -54,7 +59,7 @@ write
 assignment: name '=' cell;
 
 copy
-  : 'copy' (binary='binary'? qualifiedName nameList? | '(' query ')')
+  : 'copy' (binary='binary'? qualifiedName nameList? | '(' (query | subscribe) ')')
       direction=('from' | 'to') ('stdin' | 'stdout' | program='program'? STRING)
       'with'? ('(' copyOption (',' copyOption)* ')' | legacyCopyOption*)
   ;
@@ -253,7 +258,7 @@ bareLabel
   | 'level' | 'local' | 'materialized' | 'next' | 'nulls' | 'numeric' | 'partition' | 'pause'
   | 'pg_catalog' | 'position' | 'prepare' | 'program' | 'quote' | 'read' | 'repeatable' | 'replace'
   | 'reset' | 'restrict' | 'resume' | 'role' | 'rollback' | 'row' | 'rows' | 'serializable' | 'session'
-  | 'close' | 'recursive' | 'release' | 'savepoint' | 'unlisten'
+  | 'after' | 'every' | 'pin' | 'subscribe' | 'close' | 'recursive' | 'release' | 'savepoint' | 'unlisten'
   | 'set' | 'show' | 'source' | 'start' | 'stdin' | 'stdout' | 'substring' | 'time' | 'timestamp'
   | 'transaction' | 'trim' | 'uncommitted' | 'unknown' | 'update' | 'values' | 'varchar' | 'view'
   | 'work' | 'write' | 'zone'

@@ -21,7 +21,7 @@ final class UnsupportedSyntax {
           explain analyse, explain analyze, explain verbose, explain insert, explain update,
           explain delete, explain execute, explain ( = EXPLAIN with options,
           fetch, grant, import, listen, load, lock, merge, move, notify, prepare,
-          reassign, refresh, reindex, revoke, security label, subscribe,
+          reassign, refresh, reindex, revoke, security label,
           truncate, unlisten, vacuum, rollback to, rollback work to, rollback transaction to,
           commit prepared, rollback prepared, discard plans, discard sequences, discard temp,
           set role, set constraints, set schema, set names, set transaction snapshot,

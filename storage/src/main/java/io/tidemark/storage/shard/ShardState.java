@@ -1,5 +1,6 @@
 package io.tidemark.storage.shard;
 
+import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.memory.Budget;
@@ -72,7 +73,16 @@ public final class ShardState {
   }
 
   public ShardReader reader(Epoch epoch) {
-    return new EpochReader(tables, epoch, true);
+    return new EpochReader(tables, epoch, true) {
+      @Override
+      public ShardReader changedSince(long earlierEpoch, boolean before) {
+        List<Epoch> earlier = chain.between(earlierEpoch - 1, Math.min(earlierEpoch, epoch.number()));
+        if (earlier.isEmpty()) {
+          throw new EpochGone("this copy of shard %d no longer holds epoch %d".formatted(tables.shard, earlierEpoch));
+        }
+        return new ChangeReader(ShardState.this, earlier.getFirst(), epoch, before);
+      }
+    };
   }
 
   /** Returns the epochs from the horizon to the head. */

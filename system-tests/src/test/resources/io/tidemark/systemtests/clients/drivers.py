@@ -62,6 +62,10 @@ def use_psycopg():
             raise AssertionError("a duplicate was accepted")
         except psycopg.errors.UniqueViolation:
             connection.execute("DROP TABLE from_psycopg")
+        stream = connection.cursor().stream("SUBSCRIBE (SELECT name FROM items WHERE id = %s)", (2,))
+        same([next(stream)[1:] for _ in range(2)], [("insert", "desk"), ("commit", None)])
+        stream.close()
+        same(connection.execute("SELECT 1").fetchone(), (1,))
 
 
 async def use_asyncpg():
@@ -77,6 +81,9 @@ async def use_asyncpg():
         async with pool.acquire() as connection, connection.transaction():
             rows = connection.cursor("SELECT n FROM from_asyncpg ORDER BY n", prefetch=7)
             same([row["n"] async for row in rows], list(range(100)))
+        async with pool.acquire() as connection, connection.transaction():
+            changes = await connection.cursor("SUBSCRIBE (SELECT n FROM from_asyncpg WHERE n < 1)")
+            same([row[1:] for row in await changes.fetch(2)], [("insert", 0), ("commit", None)])
         await pool.execute("DROP TABLE from_asyncpg")
 
 

@@ -21,17 +21,17 @@ import java.util.Map;
 final class CopyBinder {
   private CopyBinder() {}
 
-  static Statement bind(CopyContext copy, Binding binding) {
+  static Statement bind(CopyContext copy, String script, Binding binding) {
     if (copy.STRING() != null) {
       throw SqlException.unsupported("COPY with a file or program on the server");
     }
     Map<String, String> options = options(copy);
     boolean reads = copy.direction.getText().equals("to");
-    if (copy.query() != null) {
+    if (copy.qualifiedName() == null) {
       if (!reads) {
         throw Errors.syntax("syntax error at or near \"FROM\"");
       }
-      return new Statement.CopyOut(StatementBinder.query(copy.query(), binding), options);
+      return copy.query() == null ? SubscribeBinder.bind(copy.subscribe(), script, binding, options) : new Statement.CopyOut(StatementBinder.query(copy.query(), binding), options);
     }
     if (reads) {
       Relation relation = binding.readable(copy.qualifiedName());

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.grammar.SqlParser.SubscribeContext;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Statement;
@@ -35,7 +36,8 @@ public final class StatementBinder {
       case DefinitionContext definition -> DefinitionBinder.bind(definition, script, binding);
       case ExplainContext explain -> ExplainBinder.bind(explain, script, catalog, parameters);
       case WriteContext write -> new WriteBinder(binding).bind(write);
-      case CopyContext copy -> CopyBinder.bind(copy, binding);
+      case CopyContext copy -> CopyBinder.bind(copy, script, binding);
+      case SubscribeContext subscribe -> SubscribeBinder.bind(subscribe, script, binding, null);
       case SessionContext session -> SessionBinder.bind(session);
       default -> throw Errors.unknownRule(rule);
     };

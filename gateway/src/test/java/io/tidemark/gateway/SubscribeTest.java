@@ -1,0 +1,80 @@
+package io.tidemark.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SubscribeTest extends GatewayFixture {
+  @Override
+  GatewayLimits limits() {
+    return new GatewayLimits(1, 1, 8 << 20, 4);
+  }
+
+  @Test
+  void aSlowSubscriberIsCutOffAndTheOthersGoOn() throws Exception {
+    try (WireClient slow = connect()) {
+      slow.message('Q', "SUBSCRIBE numbers").send();
+      client.message('Q', "SUBSCRIBE numbers").send();
+      untilCommit(client);
+      // This is several times what the sockets and the gateway may hold.
+      for (int round = 0; round < 150; round++) {
+        cluster.rowCount = round % 2 == 0 ? 4005 : 5;
+        cluster.epoch.incrementAndGet();
+        assertThat(untilCommit(client)).hasSize(4000);
+      }
+      assertThat(cluster.holds.get()).isOne();
+      assertThat(slow.untilReady().reversed().get(1)).contains("53000");
+    }
+  }
+
+  @Test
+  void failedConfirmationsOnlyDelayTheChanges() throws Exception {
+    client.message('Q', "SUBSCRIBE (SELECT label FROM numbers WHERE n > 4)").send();
+    assertThat(untilCommit(client)).last().asString().contains("insert", "number 5");
+    cluster.cutOff = true;
+    cluster.rowCount = 6;
+    cluster.epoch.incrementAndGet();
+    cluster.cutOff = false;
+    assertThat(untilCommit(client)).singleElement().asString().contains("insert", "number 6");
+  }
+
+  @Test
+  void stalenessEndsAStreamEvenIfNoEpochComes() throws Exception {
+    client.query("SET max_staleness = '2s'");
+    client.message('Q', "SUBSCRIBE numbers").send();
+    untilCommit(client);
+    cluster.staleness = Duration.ofSeconds(3);
+    assertThat(client.untilReady().reversed().get(1)).contains("57P03");
+  }
+
+  @Test
+  void aCancelLeavesTheSessionUsable() throws Exception {
+    client.message('Q', "SUBSCRIBE numbers").send();
+    untilCommit(client);
+    client.cancel(client.cancelKey());
+    assertThat(client.untilReady().reversed().get(1)).contains("57014");
+    assertThat(client.value("SELECT 1")).isEqualTo("1");
+  }
+
+  @Test
+  void itRefusesAnEpochThatIsNotPinnedOrThatATransactionHolds() throws Exception {
+    assertThat(client.query("SUBSCRIBE numbers AFTER 1").toString()).contains("72000");
+    assertThat(client.query("BEGIN; SELECT 1; SUBSCRIBE numbers").toString()).contains("25001");
+  }
+
+  /** Returns the messages up to the first commit that follows any. */
+  private static List<String> untilCommit(WireClient subscriber) throws IOException {
+    List<String> messages = new ArrayList<>();
+    for (String next = subscriber.next(); !next.contains("commit") || messages.isEmpty(); next = subscriber.next()) {
+      assertThat(next).doesNotContain("error", "closed");
+      if (!next.contains("commit")) {
+        messages.add(next);
+      }
+    }
+    return messages;
+  }
+}

@@ -1,0 +1,136 @@
+package io.tidemark.systemtests.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.testkit.Commands;
+import io.tidemark.testkit.LocalCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** SUBSCRIBE on a real cluster whose views change all the time. */
+@Timeout(120)
+class SubscriptionsTest {
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    cluster = LocalCluster.start(dir, LocalCluster.Options.SMALL);
+    psql(
+        """
+        CREATE SOURCE orders (item_id bigint, seller_id bigint, quantity int) WITH (
+          connector = 'marketplace', stream = 'orders', start = '%d', rate = '10000',
+          items = '20000', sellers = '500');
+        CREATE MATERIALIZED VIEW sold AS SELECT item_id, sum(quantity) AS n FROM orders GROUP BY 1;
+        CREATE MATERIALIZED VIEW sellers AS SELECT seller_id, count(*) AS n FROM orders GROUP BY 1;
+        CREATE MATERIALIZED VIEW best AS SELECT * FROM sellers ORDER BY n DESC, seller_id LIMIT 10
+        """
+            .formatted(System.currentTimeMillis() - 60_000));
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void streamsStayExactWhileNodesDie() throws SQLException {
+    List<String> queries =
+        List.of(
+            "TABLE sold",
+            "TABLE best",
+            "SELECT n % 3 FROM sellers WHERE seller_id > 100",
+            "SELECT * FROM sold WHERE item_id = 1",
+            "SELECT sum(n), (SELECT max(n) FROM best) FROM sold");
+    List<Subscriber> subscribers = new ArrayList<>();
+    try (Connection judge = cluster.connect(0)) {
+      for (String query : queries) {
+        subscribers.add(new Subscriber(cluster.connect(0), "SUBSCRIBE (" + query + ") PIN EVERY '1s'"));
+      }
+      for (int victim = 1; victim <= 2; victim++) {
+        cluster.kill(victim);
+        cluster.restart();
+        long now = epochAfter("SELECT");
+        for (int i = 0; i < queries.size(); i++) {
+          Subscriber subscriber = subscribers.get(i);
+          assertThat(subscriber.until("pin", now)).isEqualTo(Subscriber.rowsAt(judge, subscriber.epoch, queries.get(i)));
+        }
+      }
+    } finally {
+      for (Subscriber subscriber : subscribers) {
+        subscriber.close();
+      }
+    }
+  }
+
+  @Test
+  void aStreamResumesFromItsPinOnAnotherGateway() throws SQLException {
+    List<String> saved;
+    long pin;
+    try (Subscriber first = new Subscriber(cluster.connect(2), "SUBSCRIBE sold PIN EVERY '5min'")) {
+      saved = first.until("pin", 0);
+      pin = first.epoch;
+      // By then the shards' undo logs no longer reach back to the pin.
+      first.until("commit", pin + 20);
+    }
+    Connection atPin = cluster.connect(1);
+    try (Statement statement = atPin.createStatement()) {
+      statement.execute("SET read_epoch = " + pin);
+    }
+    try (Subscriber again = new Subscriber(atPin, "SUBSCRIBE sold");
+        Subscriber resumed = new Subscriber(cluster.connect(1), "SUBSCRIBE sold AFTER %d PIN EVERY '1s'".formatted(pin));
+        Connection judge = cluster.connect(0)) {
+      assertThat(again.until("commit", 0)).isEqualTo(saved);
+      resumed.rows.addAll(saved);
+      assertThat(resumed.until("pin", 0)).isNotEqualTo(saved).isEqualTo(Subscriber.rowsAt(judge, resumed.epoch, "TABLE sold"));
+    }
+  }
+
+  @Test
+  void aReplaceIsOneMoreChangeAndADropIsTheEnd() throws SQLException {
+    psql("CREATE TABLE t (n int); INSERT INTO t VALUES (1), (1), (2); CREATE MATERIALIZED VIEW v AS SELECT n FROM t");
+    try (Subscriber view = new Subscriber(cluster.connect(1), "SUBSCRIBE v");
+        Subscriber column = new Subscriber(cluster.connect(1), "SUBSCRIBE (SELECT n FROM v)")) {
+      assertThat(view.until("commit", 0)).containsExactly("1", "1", "2");
+      assertThat(view.until("commit", epochAfter("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT 2 * n AS n FROM t")))
+          .containsExactly("2", "2", "4");
+      long widened = epochAfter("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT n, 0 AS m FROM t");
+      assertEnds(view, "0A000");
+      assertThat(column.until("commit", widened)).containsExactly("1", "1", "2");
+      psql("DROP TABLE t CASCADE");
+      assertEnds(column, "42P01");
+    }
+  }
+
+  @Test
+  void psqlPrintsTheStream() {
+    psql("CREATE TABLE fixed (n int, word text); INSERT INTO fixed VALUES (7, 'seven')");
+    Commands.Result result =
+        PostgresTools.run("psql", cluster.sqlPort(0), "-Xq", "-c", "SET statement_timeout = '3s'", "-c", "SUBSCRIBE fixed");
+    assertThat(result.output().replaceAll("(?m)^\\d+", "E"))
+        .startsWith("tm_epoch\ttm_change\tn\tword\nE\tinsert\t7\tseven\nE\tcommit\t\\N\t\\N\n");
+  }
+
+  private static void assertEnds(Subscriber subscriber, String state) {
+    assertThatThrownBy(() -> subscriber.until("commit", Long.MAX_VALUE))
+        .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(state));
+  }
+
+  private static long epochAfter(String sql) {
+    psql(sql);
+    return Long.parseLong(psql("SELECT current_epoch()"));
+  }
+
+  private static String psql(String sql) {
+    return PostgresTools.psql(cluster.sqlPort(0), sql);
+  }
+}
