@@ -1,7 +1,7 @@
 package io.tidemark.bench;
 
-import io.tidemark.bench.dashboards.DashboardsCommand;
 import io.tidemark.bench.backoffice.BackofficeCommand;
+import io.tidemark.bench.dashboards.DashboardsCommand;
 import io.tidemark.bench.failover.FailoverCommand;
 import io.tidemark.bench.flink.FlinkCommand;
 import io.tidemark.bench.largestate.LargeStateCommand;
@@ -27,7 +27,7 @@ import picocli.CommandLine.Command;
       QueriesCommand.class,
       BackofficeCommand.class,
       DashboardsCommand.class,
- NexmarkCommand.class,
+      NexmarkCommand.class,
       FlinkCommand.class,
       SourcesCommand.class
     })

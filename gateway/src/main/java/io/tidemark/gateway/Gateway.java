@@ -1,6 +1,5 @@
 package io.tidemark.gateway;
 
-import io.tidemark.gateway.subscribe.Subscriptions;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -28,6 +27,7 @@ import io.tidemark.gateway.auth.Security;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.session.Rounds;
 import io.tidemark.gateway.session.Services;
+import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.gateway.wire.Connection;
 import io.tidemark.gateway.wire.Registry;
 import io.tidemark.plan.Relation;
@@ -93,8 +93,15 @@ public final class Gateway implements AutoCloseable {
     Map<Executor, Services> services = new HashMap<>();
     Capacity capacity = new Capacity(limits.memoryBytes(), limits.scans());
     subscriptions =
-        new Subscriptions(cluster, capacity, limits.memoryBytes() / 2,
-            Thread.ofPlatform().name("subscriptions").stackSize(PLANNER_STACK_BYTES).daemon().factory());
+        new Subscriptions(
+            cluster,
+            capacity,
+            limits.memoryBytes() / 2,
+            Thread.ofPlatform()
+                .name("subscriptions")
+                .stackSize(PLANNER_STACK_BYTES)
+                .daemon()
+                .factory());
     for (EventExecutor executor : loops) {
       EventLoop loop = (EventLoop) executor;
       Admission admission =
@@ -108,7 +115,9 @@ public final class Gateway implements AutoCloseable {
               new PlanCache(background),
               admission,
               turns,
-              capacity, subscriptions, background,
+              capacity,
+              subscriptions,
+              background,
               validation));
     }
     listening =

@@ -69,7 +69,9 @@ class SubscribeTest extends GatewayFixture {
   /** Returns the messages up to the first commit that follows any. */
   private static List<String> untilCommit(WireClient subscriber) throws IOException {
     List<String> messages = new ArrayList<>();
-    for (String next = subscriber.next(); !next.contains("commit") || messages.isEmpty(); next = subscriber.next()) {
+    for (String next = subscriber.next();
+        !next.contains("commit") || messages.isEmpty();
+        next = subscriber.next()) {
       assertThat(next).doesNotContain("error", "closed");
       if (!next.contains("commit")) {
         messages.add(next);

@@ -1,15 +1,15 @@
 package io.tidemark.plan;
 
-import io.tidemark.types.SqlType;
-import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A bound statement: names are resolved and expressions are typed. */
@@ -128,11 +128,18 @@ public sealed interface Statement {
    * @param after the pinned epoch to resume from
    * @param copy the options of the COPY around it, if there is one
    */
-  record Subscribe(Query query, String sql, @Nullable Long after, @Nullable Long pinEveryMicros, @Nullable Map<String, String> copy) implements Statement {
+  record Subscribe(
+      Query query,
+      String sql,
+      @Nullable Long after,
+      @Nullable Long pinEveryMicros,
+      @Nullable Map<String, String> copy)
+      implements Statement {
     /** Returns the columns of the stream. */
     public List<Column> columns() {
       return Stream.concat(
-              Stream.of(new Column("tm_epoch", SqlType.BIGINT), new Column("tm_change", SqlType.TEXT)),
+              Stream.of(
+                  new Column("tm_epoch", SqlType.BIGINT), new Column("tm_change", SqlType.TEXT)),
               query.columns().stream())
           .toList();
     }

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param before whether the rows are shown as the earlier epoch has them
  */
-public record ChangedRows(ShardAccess later, long earlierEpoch, boolean before) implements ShardAccess {
+public record ChangedRows(ShardAccess later, long earlierEpoch, boolean before)
+    implements ShardAccess {
   @Override
   public int shardCount() {
     return later.shardCount();
@@ -28,7 +29,12 @@ public record ChangedRows(ShardAccess later, long earlierEpoch, boolean before) 
   public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
     return later.read(
         shard,
-        RequestKind.READ_CHANGED.begin().writeLong(earlierEpoch).writeBoolean(before).writeBytes(request).toBytes(),
+        RequestKind.READ_CHANGED
+            .begin()
+            .writeLong(earlierEpoch)
+            .writeBoolean(before)
+            .writeBytes(request)
+            .toBytes(),
         true);
   }
 }

@@ -39,7 +39,9 @@ final class Model {
   Model without(Model other) {
     Model rest = copy();
     rest.tables.forEach((table, rows) ->
-        rows.entrySet().removeIf(row -> Arrays.equals(row.getValue(), other.tables.get(table).get(row.getKey()))));
+        rows.entrySet()
+            .removeIf(
+                row -> Arrays.equals(row.getValue(), other.tables.get(table).get(row.getKey()))));
     return rest;
   }
 

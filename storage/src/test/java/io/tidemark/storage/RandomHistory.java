@@ -1,6 +1,5 @@
 package io.tidemark.storage;
 
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.Simulation;
@@ -12,6 +11,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
@@ -203,9 +203,9 @@ final class RandomHistory {
     for (int shard = 0; shard < SHARDS; shard++) {
       Shard copy = node.store.shard(shard);
       if (copy != null) {
- checkChanges(copy, shard);
- }
- for (Stamp stamp : chain.headMap(committed, true).values()) {
+        checkChanges(copy, shard);
+      }
+      for (Stamp stamp : chain.headMap(committed, true).values()) {
         ShardReader reader = copy == null ? null : copy.snapshot(stamp);
         if (inService.contains(node) && (stamp.epoch() >= floor || pins.contains(stamp.epoch()))) {
           assertThat(reader).as("%s on %s", stamp, node.machine).isNotNull();
@@ -221,7 +221,10 @@ final class RandomHistory {
   /** Draws from its own generator, so that a seed's history does not depend on it. */
   private void checkChanges(Shard copy, int shard) {
     RandomGenerator draws = new SplittableRandom(committed);
-    List<Stamp> held = chain.headMap(committed, true).values().stream().filter(stamp -> copy.snapshot(stamp) != null).toList();
+    List<Stamp> held =
+        chain.headMap(committed, true).values().stream()
+            .filter(stamp -> copy.snapshot(stamp) != null)
+            .toList();
     if (held.size() > 1) {
       int index = draws.nextInt(1, held.size());
       Stamp from = held.get(draws.nextInt(index));

@@ -70,7 +70,10 @@ final class Dashboard implements Runnable, AutoCloseable {
   }
 
   private static CopyOut copy(Connection connection, String statement) throws SQLException {
-    return connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + statement + ") TO STDOUT");
+    return connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyOut("COPY (" + statement + ") TO STDOUT");
   }
 
   private static long hash(byte[] line, int from) {

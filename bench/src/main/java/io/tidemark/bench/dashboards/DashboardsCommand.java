@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 import picocli.CommandLine.Command;
@@ -43,7 +45,7 @@ public final class DashboardsCommand implements Callable<Integer> {
   enum Kind {
     /** All follow the leaderboard. */
     SHARED,
-    /** Each follows another seller's dashboard. */
+    /** Each follows the dashboard of another of the busiest sellers. */
     OWN,
     /** One follows all of seller_revenue. */
     WHOLE
@@ -55,10 +57,16 @@ public final class DashboardsCommand implements Callable<Integer> {
   @Option(names = "--kinds", split = ",", description = "Default: SHARED,OWN,WHOLE.")
   private List<Kind> kinds = List.of(Kind.values());
 
-  @Option(names = "--rate", converter = Positive.class, description = "Events a second. Default: 100000.")
+  @Option(
+      names = "--rate",
+      converter = Positive.class,
+      description = "Events a second. Default: 100000.")
   private long rate = 100_000;
 
-  @Option(names = "--seconds", converter = Positive.class, description = "For each measurement. Default: 10.")
+  @Option(
+      names = "--seconds",
+      converter = Positive.class,
+      description = "For each measurement. Default: 10.")
   private long seconds = 10;
 
   @Mixin private TestbedOptions where = new TestbedOptions();
@@ -77,7 +85,8 @@ public final class DashboardsCommand implements Callable<Integer> {
         System.out.printf("Seed %d; logs in %s%n", seed, testbed.dir());
         Schedule schedule = new Schedule(System.currentTimeMillis(), rate, PARTITIONS);
         Marketplace marketplace = new Marketplace(seed, schedule, Marketplace.Population.FULL);
-        for (String sql : Iterables.concat(Scripts.generatedSources(seed, marketplace), Scripts.views())) {
+        for (String sql :
+            Iterables.concat(Scripts.generatedSources(seed, marketplace), Scripts.views())) {
           Scripts.value(control, sql);
         }
         Thread.sleep(SETTLING.multipliedBy(2));
@@ -95,8 +104,12 @@ public final class DashboardsCommand implements Callable<Integer> {
     double coresWithout = busyCores(testbed, control);
     List<Gateway> gateways = testbed.gateways();
     List<Dashboard> all = new ArrayList<>();
-    for (int i = 0; i < (kind == Kind.WHOLE ? 1 : subscribers); i++) {
-      all.add(new Dashboard(gateways.get(i % gateways.size()).connect(PATIENCE), query(kind, i + 1), this::committed));
+    for (String query : queries(kind, control)) {
+      all.add(
+          new Dashboard(
+              gateways.get(all.size() % gateways.size()).connect(PATIENCE),
+              query,
+              this::committed));
       Thread.startVirtualThread(all.getLast());
     }
     Thread.sleep(SETTLING);
@@ -112,16 +125,30 @@ public final class DashboardsCommand implements Callable<Integer> {
         Locale.ROOT,
         "%-6s %,d subscribers: %.2f cores busy (%.2f without), %,d changes/s, %,d commits/s;"
             + " p50 %d p99 %d ms behind a query; %d wrong or cut off%n",
-        kind, all.size(), cores, coresWithout, changes / seconds, commits / seconds,
-        delays.getValueAtPercentile(50), delays.getValueAtPercentile(99), wrong);
+        kind,
+        all.size(),
+        cores,
+        coresWithout,
+        changes / seconds,
+        commits / seconds,
+        delays.getValueAtPercentile(50),
+        delays.getValueAtPercentile(99),
+        wrong);
     return wrong == 0;
   }
 
-  private static String query(Kind kind, int seller) {
+  private List<String> queries(Kind kind, Connection control) throws SQLException {
     return switch (kind) {
-      case SHARED -> Scripts.query("leaderboard");
-      case OWN -> Scripts.query("seller_dashboard").replace("$1", Integer.toString(seller));
-      case WHOLE -> "TABLE seller_revenue";
+      case SHARED ->
+          Collections.nCopies(Math.toIntExact(subscribers), Scripts.query("leaderboard"));
+      case OWN -> {
+        String busiest =
+            "SELECT seller_id FROM seller_revenue ORDER BY orders DESC LIMIT " + subscribers;
+        String ids = Scripts.value(control, "SELECT array_to_string(ARRAY(" + busiest + "), ' ')");
+        String dashboard = Scripts.query("seller_dashboard");
+        yield Stream.of(ids.split(" ", -1)).map(id -> dashboard.replace("$1", id)).toList();
+      }
+      case WHOLE -> List.of("TABLE seller_revenue");
     };
   }
 
@@ -132,7 +159,8 @@ public final class DashboardsCommand implements Callable<Integer> {
       firstReadNanos.putIfAbsent(epoch(control), System.nanoTime());
       Thread.sleep(10);
     }
-    return (testbed.engineUsage().cpuSeconds() - before) / ((double) (System.nanoTime() - start) / 1e9);
+    return (testbed.engineUsage().cpuSeconds() - before)
+        / ((double) (System.nanoTime() - start) / 1e9);
   }
 
   private void committed(long epoch) {
@@ -140,7 +168,8 @@ public final class DashboardsCommand implements Callable<Integer> {
     delayMillis.recordValue(read == null ? 0 : Math.max(0, System.nanoTime() - read) / 1_000_000);
   }
 
-  private static long check(List<Dashboard> all, Gateway gateway, Connection control) throws Exception {
+  private static long check(List<Dashboard> all, Gateway gateway, Connection control)
+      throws Exception {
     Scripts.alterSources(gateway, "PAUSE");
     Thread.sleep(Duration.ofSeconds(1));
     long still = epoch(control);
@@ -153,7 +182,8 @@ public final class DashboardsCommand implements Callable<Integer> {
       if (!expected.containsKey(dashboard.query)) {
         expected.put(dashboard.query, Dashboard.checksum(control, dashboard.query));
       }
-      if (dashboard.failure != null || !Objects.equals(expected.get(dashboard.query), dashboard.checksum)) {
+      if (dashboard.failure != null
+          || !Objects.equals(expected.get(dashboard.query), dashboard.checksum)) {
         System.out.printf("Wrong at epoch %d: %s%n", dashboard.epoch, dashboard.failure);
         wrong++;
       }

@@ -61,15 +61,19 @@ class JsonDecoderTest {
 
   @Test
   void aByteOrderMarkAndLineEndsDoNotMatter() {
-    assertThat(read("\uFEFF{\r\n'id':1,\r\n'name':{'a':2}}\r\n")).isEqualTo("(1, {\"a\":2}, null, null, null)");
+    assertThat(read("\uFEFF{\r\n'id':1,\r\n'name':{'a':2}}\r\n"))
+        .isEqualTo("(1, {\"a\":2}, null, null, null)");
   }
 
   @Test
   void aDateMayNameItsMonthButNotLeaveItInDoubt() {
-    for (String text : List.of("Mon, 04 Jan 2027 22:00:00 GMT", "January 4, 2027 10:00 PM", "4-jan-2027 22:00")) {
-      assertThat(read("{'a_rather_long_name_for_a_time':'" + text + "'}")).contains("2027-01-04 22:00:00+00");
+    for (String text :
+        List.of("Mon, 04 Jan 2027 22:00:00 GMT", "January 4, 2027 10:00 PM", "4-jan-2027 22:00")) {
+      assertThat(read("{'a_rather_long_name_for_a_time':'" + text + "'}"))
+          .contains("2027-01-04 22:00:00+00");
     }
-    assertThat(read("{'a_rather_long_name_for_a_time':'04/01/2027'}")).contains("the day or the month first");
+    assertThat(read("{'a_rather_long_name_for_a_time':'04/01/2027'}"))
+        .contains("the day or the month first");
   }
 
   @Test

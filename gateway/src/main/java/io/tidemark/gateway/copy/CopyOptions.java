@@ -56,10 +56,10 @@ public record CopyOptions(
   }
 
   boolean header() {
- return heading == Header.PRESENT || heading == Header.MATCH;
- }
+    return heading == Header.PRESENT || heading == Header.MATCH;
+  }
 
- boolean meansNull(byte[] bytes, int from, int to) {
+  boolean meansNull(byte[] bytes, int from, int to) {
     return Arrays.equals(bytes, from, to, nullText, 0, nullText.length);
   }
 
@@ -76,7 +76,7 @@ public record CopyOptions(
     return switch (value.toLowerCase(Locale.ROOT)) {
       case "", "true", "on", "1" -> Header.PRESENT;
       case "false", "off", "0" -> Header.ABSENT;
- case "match" -> Header.MATCH;
+      case "match" -> Header.MATCH;
       default -> throw SqlException.unsupported("COPY with HEADER " + value);
     };
   }

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.copy;
 
-import java.nio.charset.StandardCharsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -9,6 +8,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -103,7 +103,8 @@ public final class CopyReader {
     }
     line[length++] = b;
     breaksInQuotes += b == '\n' ? 1 : 0;
-    if (linesRead == 0 && Arrays.equals(line, 0, length, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)) {
+    if (linesRead == 0
+        && Arrays.equals(line, 0, length, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)) {
       length = 0;
     }
     if (escaped) {
@@ -128,9 +129,9 @@ public final class CopyReader {
       }
     }
     linesRead += breaksInQuotes;
- breaksInQuotes = 0;
- length = 0;
- if (batchRows == BATCH_ROWS) {
+    breaksInQuotes = 0;
+    length = 0;
+    if (batchRows == BATCH_ROWS) {
       flush();
     }
   }
@@ -148,7 +149,9 @@ public final class CopyReader {
     if (fields.size != columns.size()) {
       throw headings.wrongCount(fields, lineAsText(), options.delimiter());
     }
-    boolean unsure = options.heading() == CopyOptions.Header.UNSTATED || options.heading() == CopyOptions.Header.PRESENT;
+    boolean unsure =
+        options.heading() == CopyOptions.Header.UNSTATED
+            || options.heading() == CopyOptions.Header.PRESENT;
     if (options.csv() && unsure && rowCount < ROWS_THAT_MAY_BE_HEADERS) {
       headings.checkIsData(fields);
     }
@@ -165,11 +168,13 @@ public final class CopyReader {
       for (; i < fields.size; i++) {
         if (!fields.isNull(i)) {
           Vector into = vectors[columns.get(i)];
-          TextFormat.parse(column(i).type(), fields.data, fields.starts[i], fields.lengths[i], into);
+          TextFormat.parse(
+              column(i).type(), fields.data, fields.starts[i], fields.lengths[i], into);
         }
       }
     } catch (SqlException e) {
-      throw new SqlException(e.state(), "column \"%s\": %s".formatted(column(i).name(), e.getMessage()));
+      throw new SqlException(
+          e.state(), "column \"%s\": %s".formatted(column(i).name(), e.getMessage()));
     }
     batchRows++;
     rowCount++;

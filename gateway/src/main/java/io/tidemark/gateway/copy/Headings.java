@@ -20,7 +20,8 @@ final class Headings {
   /** A header may use any names, unless it must match, but not one column's name for another. */
   void checkHeader(BytesVector fields, boolean mustMatch) {
     List<String> found = texts(fields);
-    boolean reordered = !found.equals(names) && found.size() == names.size() && found.containsAll(names);
+    boolean reordered =
+        !found.equals(names) && found.size() == names.size() && found.containsAll(names);
     if (reordered || (mustMatch && !found.equals(names))) {
       throw new SqlException(
           SqlState.BAD_COPY_FILE_FORMAT,
@@ -46,8 +47,12 @@ final class Headings {
     String advice =
         USUAL_DELIMITERS
             .chars()
-            .filter(other -> other != delimiter && names.size() > 1 && line.chars().filter(c -> c == other).count() >= names.size() - 1)
-            .mapToObj(other -> "; it may need DELIMITER " + (other == '\t' ? "E'\\t'" : "'" + (char) other + "'"))
+            .filter(other ->
+                other != delimiter
+                    && names.size() > 1
+                    && line.chars().filter(c -> c == other).count() >= names.size() - 1)
+            .mapToObj(other ->
+                "; it may need DELIMITER " + (other == '\t' ? "E'\\t'" : "'" + (char) other + "'"))
             .findFirst()
             .orElse("");
     return new SqlException(
@@ -56,7 +61,9 @@ final class Headings {
   }
 
   private static List<String> texts(BytesVector fields) {
-    return IntStream.range(0, fields.size).mapToObj(i -> fields.isNull(i) ? "" : plain(fields.text(i))).toList();
+    return IntStream.range(0, fields.size)
+        .mapToObj(i -> fields.isNull(i) ? "" : plain(fields.text(i)))
+        .toList();
   }
 
   private static String plain(String name) {

@@ -43,7 +43,8 @@ public final class Executions {
         CopyWriter writer = new CopyWriter(CopyOptions.of(copy.options()), copy.query().columns());
         yield new CopyingOut(Reads.open(session, planning, parameters), writer);
       }
-      case Statement.Subscribe subscribe -> Subscribing.start(session, planning, subscribe, parameters);
+      case Statement.Subscribe subscribe ->
+          Subscribing.start(session, planning, subscribe, parameters);
       case Statement.Write write -> Writes.start(session, planning, write, parameters, last);
       case Statement.CopyIn copy -> Writes.copyIn(session, planning, copy);
       case Statement.Ddl ddl -> Definitions.start(session, ddl);

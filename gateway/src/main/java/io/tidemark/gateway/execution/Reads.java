@@ -1,11 +1,11 @@
 package io.tidemark.gateway.execution;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
+import io.tidemark.plan.postgres.CatalogSchema;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
@@ -14,6 +14,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
 import java.time.Duration;
+import java.util.List;
 
 /** Opens queries under the session's rules. */
 final class Reads {
@@ -22,7 +23,8 @@ final class Reads {
   static Cursor open(Session session, Planning planning, Vector[] parameters) {
     PreparedQuery query = requireNonNull(planning.plan().query());
     Snapshot snapshot = planning.snapshot();
-    if (session.transaction().hasWritten() && planning.plan().usesShards()) {
+    if (session.transaction().hasWritten()
+        && !query.reads().stream().allMatch(id -> CatalogSchema.find(id).isPresent())) {
       throw SqlException.unsupported("a read after a write in the same transaction");
     }
     checkStaleness(query.reads(), snapshot, session.variables().current().maxStaleness());

@@ -36,10 +36,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param copy the options of the COPY that it is written as, if it is
  */
-public record Subscribing(Subscription subscription, List<Column> columns, @Nullable Map<String, String> copy) implements Execution {
-  static Subscribing start(Session session, Planning planning, Statement.Subscribe statement, Vector[] parameters) {
+public record Subscribing(
+    Subscription subscription, List<Column> columns, @Nullable Map<String, String> copy)
+    implements Execution {
+  static Subscribing start(
+      Session session, Planning planning, Statement.Subscribe statement, Vector[] parameters) {
     if (session.transaction().snapshot() != null) {
-      throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION, "SUBSCRIBE must come before a transaction's first query or write");
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "SUBSCRIBE must come before a transaction's first query or write");
     }
     if (statement.copy() != null) {
       CopyOptions.of(statement.copy());
@@ -53,7 +58,11 @@ public record Subscribing(Subscription subscription, List<Column> columns, @Null
     Settings settings = session.variables().current();
     Cluster cluster = session.services().cluster();
     Subscription subscription =
-        new Subscription(cluster, request, pinEvery(statement), stalenessCheck(planning, settings.maxStaleness()));
+        new Subscription(
+            cluster,
+            request,
+            pinEvery(statement),
+            stalenessCheck(planning, settings.maxStaleness()));
     Subscriptions feeds = session.services().subscriptions();
     if (statement.after() != null) {
       subscription.resume(feeds, cluster.pinned(statement.after()), false);
@@ -68,7 +77,9 @@ public record Subscribing(Subscription subscription, List<Column> columns, @Null
   }
 
   private static @Nullable Duration pinEvery(Statement.Subscribe statement) {
-    return statement.pinEveryMicros() == null ? null : Duration.of(statement.pinEveryMicros(), ChronoUnit.MICROS);
+    return statement.pinEveryMicros() == null
+        ? null
+        : Duration.of(statement.pinEveryMicros(), ChronoUnit.MICROS);
   }
 
   /** Goes by names, since a view that is replaced gets a new id. */
@@ -78,10 +89,17 @@ public record Subscribing(Subscription subscription, List<Column> columns, @Null
     }
     Catalog catalog = planning.snapshot().catalog();
     List<String> names =
-        requireNonNull(planning.plan().query()).reads().stream().map(id -> catalog.get(id).name()).toList();
+        requireNonNull(planning.plan().query()).reads().stream()
+            .map(id -> catalog.get(id).name())
+            .toList();
     return epoch ->
         Reads.checkStaleness(
-            names.stream().flatMap(name -> epoch.catalog().find(name).stream()).map(Relation::id).toList(), epoch, limit);
+            names.stream()
+                .flatMap(name -> epoch.catalog().find(name).stream())
+                .map(Relation::id)
+                .toList(),
+            epoch,
+            limit);
   }
 
   @Override

@@ -46,7 +46,13 @@ public record Plan(
               List.of(),
               true);
       case Statement.Subscribe subscribe ->
-          new Plan(statement, types, subscribe.copy() == null ? subscribe.columns() : null, PreparedQuery.prepare(subscribe.query(), catalog), List.of(), true);
+          new Plan(
+              statement,
+              types,
+              subscribe.copy() == null ? subscribe.columns() : null,
+              PreparedQuery.prepare(subscribe.query(), catalog),
+              List.of(),
+              true);
       case Statement.Explain explain -> {
         Statement.Query lines = Explanations.of(explain, catalog);
         yield new Plan(
@@ -79,7 +85,8 @@ public record Plan(
   static boolean isLocal(Statement statement) {
     return switch (statement) {
       case Statement.Query _, Statement.Ddl _, Statement.Write _ -> false;
-      case Statement.CopyIn _, Statement.CopyOut _, Statement.Explain _, Statement.Subscribe _ -> false;
+      case Statement.CopyIn _, Statement.CopyOut _, Statement.Explain _, Statement.Subscribe _ ->
+          false;
       case Statement.Begin _, Statement.Commit _, Statement.Rollback _, Statement.Savepoint _ ->
           true;
       case Statement.SetVariable _, Statement.Show _ -> true;

@@ -1,11 +1,11 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.client.Cluster;
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.admission.Turns;
 import io.tidemark.gateway.planning.PlanCache;
+import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.plan.Relation;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -24,6 +24,6 @@ public record Services(
     Admission admission,
     Turns turns,
     Capacity capacity,
- Subscriptions subscriptions,
+    Subscriptions subscriptions,
     Executor background,
     Function<Relation.Source, CompletableFuture<?>> validateSource) {}

@@ -45,7 +45,10 @@ final class Differences {
     Followed.Planned planned = query.planned();
     Rows kept = from.result();
     long earlier = from.epoch().epoch();
-    if (planned == from.query().planned() && planned.linear() && planned.query().scans() && !(rereads && kept != null)) {
+    if (planned == from.query().planned()
+        && planned.linear()
+        && planned.query().scans()
+        && !(rereads && kept != null)) {
       return add(query, epoch, new ChangedRows(epoch, earlier, false), 1, new Rows())
           .thenCompose(rows -> add(query, epoch, new ChangedRows(epoch, earlier, true), -1, rows));
     }
@@ -59,7 +62,8 @@ final class Differences {
     });
   }
 
-  private CompletableFuture<Rows> add(Followed query, Snapshot epoch, ShardAccess shards, int sign, Rows into) {
+  private CompletableFuture<Rows> add(
+      Followed query, Snapshot epoch, ShardAccess shards, int sign, Rows into) {
     return new Reading(query, query.open(epoch, shards), sign, into, maxBytes)
         .start()
         .thenApply(rows -> {

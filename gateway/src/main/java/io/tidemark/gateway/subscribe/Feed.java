@@ -27,7 +27,8 @@ final class Feed {
 
   private static final Duration PATIENCE = Duration.ofSeconds(20);
   private static final Set<SqlState> PASSING =
-      Set.of(SqlState.CANNOT_CONNECT_NOW, SqlState.INSUFFICIENT_RESOURCES, SqlState.SNAPSHOT_TOO_OLD);
+      Set.of(
+          SqlState.CANNOT_CONNECT_NOW, SqlState.INSUFFICIENT_RESOURCES, SqlState.SNAPSHOT_TOO_OLD);
 
   /**
    * A subscriber that waits for the feed to reach an epoch.
@@ -56,7 +57,9 @@ final class Feed {
     this.all = all;
     this.request = request;
     parameters = new Vector[request.parameters().size()];
-    Arrays.setAll(parameters, i -> TextFormat.parse(request.parameterTypes().get(i), request.parameters().get(i)));
+    Arrays.setAll(
+        parameters,
+        i -> TextFormat.parse(request.parameterTypes().get(i), request.parameters().get(i)));
   }
 
   void add(Joiner joiner) {
@@ -80,7 +83,9 @@ final class Feed {
     return Waiter.NOW
         .thenCompose(_ -> {
           Followed query = plannedFor(epoch, from);
-          return (from == null ? all.differences.start(query, epoch) : all.differences.between(from, query, epoch, failedLast))
+          return (from == null
+                  ? all.differences.start(query, epoch)
+                  : all.differences.between(from, query, epoch, failedLast))
               .thenAccept(rows -> arrive(query, epoch, rows, next));
         })
         .exceptionally(failure -> {
@@ -100,11 +105,14 @@ final class Feed {
       close(
           new SqlException(
               SqlState.CANNOT_CONNECT_NOW,
-              "the subscription could read no new epoch for %d s; subscribe again".formatted(PATIENCE.toSeconds())));
+              "the subscription could read no new epoch for %d s; subscribe again"
+                  .formatted(PATIENCE.toSeconds())));
     }
     for (Mailbox subscriber : subscribers) {
       if (subscriber.stalled().compareTo(Subscriptions.MAX_STALL) > 0) {
-        subscriber.fail(Subscriptions.tooSlow("it read nothing for " + Subscriptions.MAX_STALL.toSeconds() + " s"));
+        subscriber.fail(
+            Subscriptions.tooSlow(
+                "it read nothing for " + Subscriptions.MAX_STALL.toSeconds() + " s"));
       }
     }
     subscribers.removeIf(Mailbox::hasFailed);
@@ -139,9 +147,12 @@ final class Feed {
     if (!planned.bound().columns().equals(request.columns())) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "the subscribed query has other columns at epoch %d; subscribe again".formatted(epoch.epoch()));
+          "the subscribed query has other columns at epoch %d; subscribe again"
+              .formatted(epoch.epoch()));
     }
-    return from != null && from.query().planned().suits(planned, catalog) ? from.query() : new Followed(planned, parameters);
+    return from != null && from.query().planned().suits(planned, catalog)
+        ? from.query()
+        : new Followed(planned, parameters);
   }
 
   /** {@code rows} are the changes, or at first the result or the beginning of a large one. */
@@ -153,7 +164,8 @@ final class Feed {
     Rows result = position == null ? rows : position.result();
     advancedNanos = System.nanoTime();
     failedLast = false;
-    if (position != null && (!rows.isEmpty() || advancedNanos - publishedNanos > HEARTBEAT.toNanos())) {
+    if (position != null
+        && (!rows.isEmpty() || advancedNanos - publishedNanos > HEARTBEAT.toNanos())) {
       publishedNanos = advancedNanos;
       Update update = Update.of(rows, epoch, query.types(), all.usedBytes);
       subscribers.forEach(subscriber -> subscriber.add(update));
@@ -162,7 +174,10 @@ final class Feed {
         result.addAll(rows, 1);
       }
     }
-    boolean keeps = result != null && result.bytes() <= Differences.KEPT_BYTES && all.hasRoomToKeep(result.bytes() - keptBytes);
+    boolean keeps =
+        result != null
+            && result.bytes() <= Differences.KEPT_BYTES
+            && all.hasRoomToKeep(result.bytes() - keptBytes);
     Differences.Position reached = new Differences.Position(query, epoch, keeps ? result : null);
     moveTo(reached, next);
     admit(reached);
@@ -181,10 +196,13 @@ final class Feed {
   }
 
   private void admit(Differences.Position at) {
- if (joiners.isEmpty()) {
- return;
- }
-    Update snapshot = at.result() == null ? null : Update.of(at.result(), at.epoch(), at.query().types(), all.usedBytes);
+    if (joiners.isEmpty()) {
+      return;
+    }
+    Update snapshot =
+        at.result() == null
+            ? null
+            : Update.of(at.result(), at.epoch(), at.query().types(), all.usedBytes);
     for (Iterator<Joiner> waiting = joiners.iterator(); waiting.hasNext(); ) {
       Joiner joiner = waiting.next();
       if (joiner.epoch().epoch() > at.epoch().epoch()) {
@@ -197,7 +215,11 @@ final class Feed {
         if (joiner.resumes()) {
           resume(joiner, at);
         } else {
-          mailbox.begin(List.of(snapshot != null ? snapshot.retain() : Update.scanning(at.query(), at.epoch(), all.capacity)));
+          mailbox.begin(
+              List.of(
+                  snapshot != null
+                      ? snapshot.retain()
+                      : Update.scanning(at.query(), at.epoch(), all.capacity)));
         }
       } catch (SqlException e) {
         mailbox.fail(e);
@@ -212,7 +234,8 @@ final class Feed {
   private void resume(Joiner joiner, Differences.Position at) {
     Followed then = plannedFor(joiner.epoch(), at);
     CompletableFuture<Rows> missed =
-        all.differences.between(new Differences.Position(then, joiner.epoch(), null), at.query(), at.epoch(), false);
+        all.differences.between(
+            new Differences.Position(then, joiner.epoch(), null), at.query(), at.epoch(), false);
     Snapshot.Hold held = at.epoch().hold();
     var _ =
         missed

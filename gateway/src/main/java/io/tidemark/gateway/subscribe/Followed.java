@@ -25,16 +25,19 @@ record Followed(Planned planned, Vector[] parameters) {
    * @param indexes those that it may read
    * @param linear whether each stored row adds to the result on its own, and the same at any epoch
    */
-  record Planned(Statement.Query bound, PreparedQuery query, List<Relation.View> indexes, boolean linear) {
+  record Planned(
+      Statement.Query bound, PreparedQuery query, List<Relation.View> indexes, boolean linear) {
     static Planned of(String sql, List<SqlType> parameterTypes, Catalog catalog) {
       Statement.Query bound =
-          (Statement.Query) ParsedStatement.parseAll(sql).getFirst().bind(catalog, parameterTypes).statement();
+          (Statement.Query)
+              ParsedStatement.parseAll(sql).getFirst().bind(catalog, parameterTypes).statement();
       PreparedQuery query = PreparedQuery.prepare(bound, catalog);
       return new Planned(
           bound,
           query,
           query.reads().stream().flatMap(id -> catalog.indexesOf(id).stream()).toList(),
-          isChain(bound.plan(), catalog) && Rels.expressions(bound.plan()).stream().noneMatch(Planned::varies));
+          isChain(bound.plan(), catalog)
+              && Rels.expressions(bound.plan()).stream().noneMatch(Planned::varies));
     }
 
     private static boolean isChain(Rel plan, Catalog catalog) {
@@ -52,7 +55,8 @@ record Followed(Planned planned, Vector[] parameters) {
 
     /** Returns whether it can go on, given how another catalog would have it. */
     boolean suits(Planned other, Catalog catalog) {
-      return bound.equals(other.bound) && indexes.stream().allMatch(index -> catalog.find(index.id()).isPresent());
+      return bound.equals(other.bound)
+          && indexes.stream().allMatch(index -> catalog.find(index.id()).isPresent());
     }
   }
 
@@ -62,6 +66,7 @@ record Followed(Planned planned, Vector[] parameters) {
 
   Cursor open(Snapshot epoch, ShardAccess shards) {
     return planned.query.open(
-        new QueryContext(parameters, shards, epoch.epoch(), epoch.timeMicros(), epoch.errors(), epoch::rows));
+        new QueryContext(
+            parameters, shards, epoch.epoch(), epoch.timeMicros(), epoch.errors(), epoch::rows));
   }
 }

@@ -96,7 +96,9 @@ final class Mailbox {
 
   /** Returns the oldest epoch that waits, if the subscriber is more than one update behind. */
   synchronized OptionalLong backlog() {
-    return updates.size() > 1 ? OptionalLong.of(updates.element().epoch.epoch()) : OptionalLong.empty();
+    return updates.size() > 1
+        ? OptionalLong.of(updates.element().epoch.epoch())
+        : OptionalLong.empty();
   }
 
   void wake() {

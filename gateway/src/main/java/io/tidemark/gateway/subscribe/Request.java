@@ -11,4 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param sql a query
  * @param parameters its parameters' values, as text
  */
-public record Request(String sql, List<SqlType> parameterTypes, List<@Nullable String> parameters, List<Column> columns) {}
+public record Request(
+    String sql,
+    List<SqlType> parameterTypes,
+    List<@Nullable String> parameters,
+    List<Column> columns) {}

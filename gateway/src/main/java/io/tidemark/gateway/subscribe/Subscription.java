@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One client's stream of changes. It belongs to the client's event loop. */
 public final class Subscription implements AutoCloseable {
-  static final SqlException ENDED = new SqlException(SqlState.QUERY_CANCELED, "the subscription has ended");
+  static final SqlException ENDED =
+      new SqlException(SqlState.QUERY_CANCELED, "the subscription has ended");
 
   private static final Duration STALENESS_CHECKS = Duration.ofMillis(250);
 
@@ -40,7 +41,11 @@ public final class Subscription implements AutoCloseable {
    *
    * @param checkStaleness throws if the client may not be left at an epoch
    */
-  public Subscription(Cluster cluster, Request request, @Nullable Duration pinEvery, @Nullable Consumer<Snapshot> checkStaleness) {
+  public Subscription(
+      Cluster cluster,
+      Request request,
+      @Nullable Duration pinEvery,
+      @Nullable Consumer<Snapshot> checkStaleness) {
     this.cluster = cluster;
     this.request = request;
     this.pinEvery = pinEvery;
@@ -72,35 +77,35 @@ public final class Subscription implements AutoCloseable {
    */
   public @Nullable Chunk next() {
     mailbox.touch();
-      if (pinning != null && committed != null) {
-        if (!pinning.isDone()) {
-          return waitFor(pinning);
+    if (pinning != null && committed != null) {
+      if (!pinning.isDone()) {
+        return waitFor(pinning);
+      }
+      if (endPinning(pinning)) {
+        return Chunk.marker(committed.epoch(), Chunk.Change.PIN, request.columns().size());
+      }
+    }
+    Update update = mailbox.peek();
+    if (update == null) {
+      return waitForUpdate();
+    }
+    if (update.scan != null && !scanned) {
+      scan = scan != null ? scan : update.scan.get();
+      switch (scan.next()) {
+        case Step.Rows(Batch rows) -> {
+          return new Chunk(update.epoch.epoch(), Chunk.Change.INSERT, rows);
         }
-        if (endPinning(pinning)) {
-          return Chunk.marker(committed.epoch(), Chunk.Change.PIN, request.columns().size());
+        case Step.Wait(var ready) -> {
+          return waitFor(ready);
         }
+        case Step.Done _ -> endScan();
       }
-      Update update = mailbox.peek();
-      if (update == null) {
-        return waitForUpdate();
-      }
-      if (update.scan != null && !scanned) {
-        scan = scan != null ? scan : update.scan.get();
-        switch (scan.next()) {
-          case Step.Rows(Batch rows) -> {
-            return new Chunk(update.epoch.epoch(), Chunk.Change.INSERT, rows);
-          }
-          case Step.Wait(var ready) -> {
-            return waitFor(ready);
-          }
-          case Step.Done _ -> endScan();
-        }
-      }
-      Chunk chunk = update.chunks.get(chunksSent++);
-      if (chunksSent == update.chunks.size()) {
-        commit(update.epoch);
-      }
-      return chunk;
+    }
+    Chunk chunk = update.chunks.get(chunksSent++);
+    if (chunksSent == update.chunks.size()) {
+      commit(update.epoch);
+    }
+    return chunk;
   }
 
   public CompletableFuture<?> awaited() {

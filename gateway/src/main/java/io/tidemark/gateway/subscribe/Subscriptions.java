@@ -61,7 +61,8 @@ public final class Subscriptions implements AutoCloseable {
   private int scans;
 
   /** {@code memoryBytes} limits kept results, changes being compared and unsent updates, each. */
-  public Subscriptions(Cluster cluster, Capacity capacity, long memoryBytes, ThreadFactory threads) {
+  public Subscriptions(
+      Cluster cluster, Capacity capacity, long memoryBytes, ThreadFactory threads) {
     this.cluster = cluster;
     this.capacity = capacity;
     this.memoryBytes = memoryBytes;
@@ -76,15 +77,20 @@ public final class Subscriptions implements AutoCloseable {
 
   static SqlException tooSlow(String how) {
     return new SqlException(
-        SqlState.INSUFFICIENT_RESOURCES, "the subscriber was cut off because " + how + "; subscribe again");
+        SqlState.INSUFFICIENT_RESOURCES,
+        "the subscriber was cut off because " + how + "; subscribe again");
   }
 
   /** Safe from any thread. */
   void join(Request request, Feed.Joiner joiner) {
     thread.execute(() -> {
-      feeds.compute(request, (_, feed) -> feed == null || feed.isClosed() ? new Feed(this, request) : feed).add(joiner);
+      feeds
+          .compute(
+              request,
+              (_, feed) -> feed == null || feed.isClosed() ? new Feed(this, request) : feed)
+          .add(joiner);
       joined = true;
- if (!ticking) {
+      if (!ticking) {
         ticking = true;
         tick();
       }
@@ -112,10 +118,14 @@ public final class Subscriptions implements AutoCloseable {
     TreeMap<Long, List<Mailbox>> byEpoch = new TreeMap<>();
     for (Feed feed : feeds.values()) {
       for (Mailbox subscriber : feed.subscribers()) {
-        subscriber.backlog().ifPresent(epoch -> byEpoch.computeIfAbsent(epoch, _ -> new ArrayList<>()).add(subscriber));
+        subscriber
+            .backlog()
+            .ifPresent(
+                epoch -> byEpoch.computeIfAbsent(epoch, _ -> new ArrayList<>()).add(subscriber));
       }
     }
-    SqlException cause = tooSlow("the changes that it had not read filled the gateway's memory for them");
+    SqlException cause =
+        tooSlow("the changes that it had not read filled the gateway's memory for them");
     while (usedBytes.get() > memoryBytes && !byEpoch.isEmpty()) {
       byEpoch.pollFirstEntry().getValue().forEach(subscriber -> subscriber.fail(cause));
     }
@@ -130,8 +140,9 @@ public final class Subscriptions implements AutoCloseable {
       return;
     }
     var _ = thread.schedule(this::tick, TICK.toNanos(), TimeUnit.NANOSECONDS);
-    if (!confirming && (joined || confirmed == null || cluster.newest().epoch() > confirmed.epoch())) {
- joined = false;
+    if (!confirming
+        && (joined || confirmed == null || cluster.newest().epoch() > confirmed.epoch())) {
+      joined = false;
       confirming = true;
       cluster.confirm(thread, new Round());
     }

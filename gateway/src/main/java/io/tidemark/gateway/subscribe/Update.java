@@ -34,7 +34,8 @@ final class Update {
   private final Runnable free;
   private final AtomicInteger users = new AtomicInteger(1);
 
-  private Update(Snapshot epoch, @Nullable Supplier<Cursor> scan, List<Chunk> chunks, Runnable free) {
+  private Update(
+      Snapshot epoch, @Nullable Supplier<Cursor> scan, List<Chunk> chunks, Runnable free) {
     this.epoch = epoch;
     this.scan = scan;
     this.chunks = chunks;
@@ -52,7 +53,10 @@ final class Update {
             Vector[] columns = Batch.vectorsOf(types);
             RowCodec.of(types).decode(encoded, columns);
             chunks.add(new Chunk(epoch.epoch(), change, new Batch(columns, encoded.size)));
-            bytes[0] += BYTES_PER_CHUNK + 2L * encoded.used + (types.size() + 2L) * BYTES_PER_VALUE * encoded.size;
+            bytes[0] +=
+                BYTES_PER_CHUNK
+                    + 2L * encoded.used
+                    + (types.size() + 2L) * BYTES_PER_VALUE * encoded.size;
             encoded.clear();
           };
       changes.forEach(

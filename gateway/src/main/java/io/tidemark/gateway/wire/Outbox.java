@@ -1,7 +1,7 @@
 package io.tidemark.gateway.wire;
 
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.tidemark.gateway.copy.CopyWriter;

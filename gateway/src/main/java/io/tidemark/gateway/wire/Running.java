@@ -1,8 +1,5 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.gateway.session.Setting;
-import java.util.Map;
-import io.tidemark.gateway.execution.Subscribing;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.copy.CopyReader;
@@ -10,8 +7,10 @@ import io.tidemark.gateway.execution.CopyingIn;
 import io.tidemark.gateway.execution.CopyingOut;
 import io.tidemark.gateway.execution.Execution;
 import io.tidemark.gateway.execution.Executions;
+import io.tidemark.gateway.execution.Subscribing;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
+import io.tidemark.gateway.session.Setting;
 import io.tidemark.gateway.session.Waiter;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
@@ -20,6 +19,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +81,10 @@ final class Running implements AutoCloseable {
   /** Goes on until the statement has sent {@code limit} rows since it was last suspended. */
   Progress advance(long limit) {
     if (execution instanceof Subscribing subscribing) {
-      streaming = streaming != null ? streaming : new Streaming(client, subscribing, formats, subscribing.copy());
+      streaming =
+          streaming != null
+              ? streaming
+              : new Streaming(client, subscribing, formats, subscribing.copy());
       return streaming.advance(limit);
     }
     if (receiving && execution instanceof CopyingIn copy && !receive(copy.reader())) {

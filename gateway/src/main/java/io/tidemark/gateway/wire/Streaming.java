@@ -30,7 +30,8 @@ final class Streaming {
   private int row;
   private long rowsSent;
 
-  Streaming(Client client, Subscribing execution, Formats formats, @Nullable Map<String, String> copy) {
+  Streaming(
+      Client client, Subscribing execution, Formats formats, @Nullable Map<String, String> copy) {
     this.client = client;
     this.formats = formats;
     subscription = execution.subscription();

@@ -61,9 +61,12 @@ class CopyFormatTest {
     assertThat(read(withHeader("true"), "first,second\nx,y")).containsExactly("x", "y");
     assertThat(read(withHeader("false"), "a,b")).containsExactly("a", "b");
     assertThatThrownBy(() -> read(CSV, "A,B\nx,y")).hasMessageContaining("this line is a header");
-    assertThatThrownBy(() -> read(withHeader("true"), "Title,\na,b\nx,y")).hasMessageEndingWith("line 2)");
-    assertThatThrownBy(() -> read(withHeader("true"), "b,a\ny,x")).hasMessageStartingWith("the header has (b, a)");
-    assertThatThrownBy(() -> read(withHeader("match"), "a,c\nx,y")).hasMessageStartingWith("the header has (a, c)");
+    assertThatThrownBy(() -> read(withHeader("true"), "Title,\na,b\nx,y"))
+        .hasMessageEndingWith("line 2)");
+    assertThatThrownBy(() -> read(withHeader("true"), "b,a\ny,x"))
+        .hasMessageStartingWith("the header has (b, a)");
+    assertThatThrownBy(() -> read(withHeader("match"), "a,c\nx,y"))
+        .hasMessageStartingWith("the header has (a, c)");
   }
 
   private static Map<String, String> withHeader(String value) {

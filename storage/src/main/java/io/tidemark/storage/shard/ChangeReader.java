@@ -52,7 +52,13 @@ final class ChangeReader implements ShardReader {
   }
 
   @Override
-  public int scan(TableId table, KeyRange range, byte @Nullable [] after, int limit, BytesVector keys, BytesVector values) {
+  public int scan(
+      TableId table,
+      KeyRange range,
+      byte @Nullable [] after,
+      int limit,
+      BytesVector keys,
+      BytesVector values) {
     BytesVector candidates = new BytesVector();
     BytesVector found = new BytesVector();
     byte[] last = after;
@@ -77,7 +83,8 @@ final class ChangeReader implements ShardReader {
     return count;
   }
 
-  private void addCandidates(TableId table, KeyRange range, byte @Nullable [] after, int limit, BytesVector into) {
+  private void addCandidates(
+      TableId table, KeyRange range, byte @Nullable [] after, int limit, BytesVector into) {
     List<byte[]> keys = touched.computeIfAbsent(table, this::touchedKeys).orElse(null);
     if (keys == null) {
       shown.scan(table, range, after, limit, into, new BytesVector());
@@ -118,7 +125,11 @@ final class ChangeReader implements ShardReader {
 
   private static boolean same(BytesVector left, BytesVector right, int row) {
     return Arrays.equals(
-        left.data, left.starts[row], left.starts[row] + left.lengths[row],
-        right.data, right.starts[row], right.starts[row] + right.lengths[row]);
+        left.data,
+        left.starts[row],
+        left.starts[row] + left.lengths[row],
+        right.data,
+        right.starts[row],
+        right.starts[row] + right.lengths[row]);
   }
 }

@@ -76,9 +76,12 @@ public final class ShardState {
     return new EpochReader(tables, epoch, true) {
       @Override
       public ShardReader changedSince(long earlierEpoch, boolean before) {
-        List<Epoch> earlier = chain.between(earlierEpoch - 1, Math.min(earlierEpoch, epoch.number()));
+        List<Epoch> earlier =
+            chain.between(earlierEpoch - 1, Math.min(earlierEpoch, epoch.number()));
         if (earlier.isEmpty()) {
-          throw new EpochGone("this copy of shard %d no longer holds epoch %d".formatted(tables.shard, earlierEpoch));
+          throw new EpochGone(
+              "this copy of shard %d no longer holds epoch %d"
+                  .formatted(tables.shard, earlierEpoch));
         }
         return new ChangeReader(ShardState.this, earlier.getFirst(), epoch, before);
       }

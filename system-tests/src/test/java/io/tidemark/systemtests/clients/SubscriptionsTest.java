@@ -54,7 +54,8 @@ class SubscriptionsTest {
     List<Subscriber> subscribers = new ArrayList<>();
     try (Connection judge = cluster.connect(0)) {
       for (String query : queries) {
-        subscribers.add(new Subscriber(cluster.connect(0), "SUBSCRIBE (" + query + ") PIN EVERY '1s'"));
+        subscribers.add(
+            new Subscriber(cluster.connect(0), "SUBSCRIBE (" + query + ") PIN EVERY '1s'"));
       }
       for (int victim = 1; victim <= 2; victim++) {
         cluster.kill(victim);
@@ -62,7 +63,8 @@ class SubscriptionsTest {
         long now = epochAfter("SELECT");
         for (int i = 0; i < queries.size(); i++) {
           Subscriber subscriber = subscribers.get(i);
-          assertThat(subscriber.until("pin", now)).isEqualTo(Subscriber.rowsAt(judge, subscriber.epoch, queries.get(i)));
+          assertThat(subscriber.until("pin", now))
+              .isEqualTo(Subscriber.rowsAt(judge, subscriber.epoch, queries.get(i)));
         }
       }
     } finally {
@@ -87,21 +89,29 @@ class SubscriptionsTest {
       statement.execute("SET read_epoch = " + pin);
     }
     try (Subscriber again = new Subscriber(atPin, "SUBSCRIBE sold");
-        Subscriber resumed = new Subscriber(cluster.connect(1), "SUBSCRIBE sold AFTER %d PIN EVERY '1s'".formatted(pin));
+        Subscriber resumed =
+            new Subscriber(
+                cluster.connect(1), "SUBSCRIBE sold AFTER %d PIN EVERY '1s'".formatted(pin));
         Connection judge = cluster.connect(0)) {
       assertThat(again.until("commit", 0)).isEqualTo(saved);
       resumed.rows.addAll(saved);
-      assertThat(resumed.until("pin", 0)).isNotEqualTo(saved).isEqualTo(Subscriber.rowsAt(judge, resumed.epoch, "TABLE sold"));
+      assertThat(resumed.until("pin", 0))
+          .isNotEqualTo(saved)
+          .isEqualTo(Subscriber.rowsAt(judge, resumed.epoch, "TABLE sold"));
     }
   }
 
   @Test
   void aReplaceIsOneMoreChangeAndADropIsTheEnd() throws SQLException {
-    psql("CREATE TABLE t (n int); INSERT INTO t VALUES (1), (1), (2); CREATE MATERIALIZED VIEW v AS SELECT n FROM t");
+    psql(
+        "CREATE TABLE t (n int); INSERT INTO t VALUES (1), (1), (2); CREATE MATERIALIZED VIEW v AS SELECT n FROM t");
     try (Subscriber view = new Subscriber(cluster.connect(1), "SUBSCRIBE v");
         Subscriber column = new Subscriber(cluster.connect(1), "SUBSCRIBE (SELECT n FROM v)")) {
       assertThat(view.until("commit", 0)).containsExactly("1", "1", "2");
-      assertThat(view.until("commit", epochAfter("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT 2 * n AS n FROM t")))
+      assertThat(
+              view.until(
+                  "commit",
+                  epochAfter("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT 2 * n AS n FROM t")))
           .containsExactly("2", "2", "4");
       long widened = epochAfter("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT n, 0 AS m FROM t");
       assertEnds(view, "0A000");
@@ -115,14 +125,22 @@ class SubscriptionsTest {
   void psqlPrintsTheStream() {
     psql("CREATE TABLE fixed (n int, word text); INSERT INTO fixed VALUES (7, 'seven')");
     Commands.Result result =
-        PostgresTools.run("psql", cluster.sqlPort(0), "-Xq", "-c", "SET statement_timeout = '3s'", "-c", "SUBSCRIBE fixed");
+        PostgresTools.run(
+            "psql",
+            cluster.sqlPort(0),
+            "-Xq",
+            "-c",
+            "SET statement_timeout = '3s'",
+            "-c",
+            "SUBSCRIBE fixed");
     assertThat(result.output().replaceAll("(?m)^\\d+", "E"))
         .startsWith("tm_epoch\ttm_change\tn\tword\nE\tinsert\t7\tseven\nE\tcommit\t\\N\t\\N\n");
   }
 
   private static void assertEnds(Subscriber subscriber, String state) {
     assertThatThrownBy(() -> subscriber.until("commit", Long.MAX_VALUE))
-        .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(state));
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(state));
   }
 
   private static long epochAfter(String sql) {

@@ -20,19 +20,25 @@ final class DateSpellings {
 
   private DateSpellings() {}
 
-  /** Returns text such as {@code Fri, 01 Mar 2024 12:00} with the year first, and other text as it is. */
+  /**
+   * Returns text such as {@code Fri, 01 Mar 2024 12:00} with the year first, and other text as it
+   * is.
+   */
   static String yearFirst(String text) {
     if (YEAR_LAST.matcher(text).matches()) {
       throw new SqlException(
           SqlState.INVALID_DATETIME_FORMAT,
-          "the date \"%s\" could have the day or the month first; write it as YYYY-MM-DD".formatted(text));
+          "the date \"%s\" could have the day or the month first; write it as YYYY-MM-DD"
+              .formatted(text));
     }
     for (Pattern spelling : WITH_NAME) {
       Matcher parts = spelling.matcher(text);
       String word = parts.matches() ? parts.group("month").toUpperCase(Locale.ROOT) : "?";
       for (Month month : Month.values()) {
         if (month.name().startsWith(word)) {
-          return "%s-%d-%s%s".formatted(parts.group("year"), month.getValue(), parts.group("day"), parts.group("rest"));
+          return "%s-%d-%s%s"
+              .formatted(
+                  parts.group("year"), month.getValue(), parts.group("day"), parts.group("rest"));
         }
       }
     }

@@ -62,7 +62,7 @@ final class DateTimeText {
     }
     Matcher parts = GENERAL.matcher(text.trim());
     if (!parts.matches() && !parts.reset(DateSpellings.yearFirst(text.trim())).matches()) {
- throw TextFormat.invalid(SqlState.INVALID_DATETIME_FORMAT, type, text);
+      throw TextFormat.invalid(SqlState.INVALID_DATETIME_FORMAT, type, text);
     }
     try {
       LocalDate date = date(parts);

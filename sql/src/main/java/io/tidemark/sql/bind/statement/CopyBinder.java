@@ -31,7 +31,9 @@ final class CopyBinder {
       if (!reads) {
         throw Errors.syntax("syntax error at or near \"FROM\"");
       }
-      return copy.query() == null ? SubscribeBinder.bind(copy.subscribe(), script, binding, options) : new Statement.CopyOut(StatementBinder.query(copy.query(), binding), options);
+      return copy.query() == null
+          ? SubscribeBinder.bind(copy.subscribe(), script, binding, options)
+          : new Statement.CopyOut(StatementBinder.query(copy.query(), binding), options);
     }
     if (reads) {
       Relation relation = binding.readable(copy.qualifiedName());

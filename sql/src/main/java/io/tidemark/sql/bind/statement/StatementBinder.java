@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.sql.grammar.SqlParser.SubscribeContext;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Statement;
@@ -17,6 +16,7 @@ import io.tidemark.sql.grammar.SqlParser.ExplainContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.grammar.SqlParser.SessionContext;
 import io.tidemark.sql.grammar.SqlParser.StatementContext;
+import io.tidemark.sql.grammar.SqlParser.SubscribeContext;
 import io.tidemark.sql.grammar.SqlParser.WriteContext;
 import io.tidemark.sql.optimize.Optimizer;
 import java.util.List;

@@ -25,7 +25,11 @@ final class SubscribeBinder {
   private SubscribeBinder() {}
 
   /** {@code copy} holds the options of the COPY around it, if there is one. */
-  static Statement.Subscribe bind(SubscribeContext subscribe, String script, Binding binding, @Nullable Map<String, String> copy) {
+  static Statement.Subscribe bind(
+      SubscribeContext subscribe,
+      String script,
+      Binding binding,
+      @Nullable Map<String, String> copy) {
     String sql =
         subscribe.query() != null
             ? ScriptParser.sourceOf(subscribe.query(), script)
@@ -44,8 +48,12 @@ final class SubscribeBinder {
 
   private static long micros(String text) {
     Interval every = (Interval) ((ObjectVector) TextFormat.parse(SqlType.INTERVAL, text)).values[0];
-    if (every.months() != 0 || every.days() != 0 || every.micros() < SHORTEST_PIN_INTERVAL.toNanos() / 1000 || every.micros() > LONGEST_PIN_INTERVAL.toNanos() / 1000) {
-      throw Errors.of(SqlState.INVALID_PARAMETER_VALUE, "PIN EVERY takes from 1 second to 10 minutes");
+    if (every.months() != 0
+        || every.days() != 0
+        || every.micros() < SHORTEST_PIN_INTERVAL.toNanos() / 1000
+        || every.micros() > LONGEST_PIN_INTERVAL.toNanos() / 1000) {
+      throw Errors.of(
+          SqlState.INVALID_PARAMETER_VALUE, "PIN EVERY takes from 1 second to 10 minutes");
     }
     return every.micros();
   }
