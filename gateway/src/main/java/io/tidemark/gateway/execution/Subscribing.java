@@ -35,9 +35,13 @@ import org.jspecify.annotations.Nullable;
  * SUBSCRIBE. It never ends by itself, so the connection takes its rows from the subscription.
  *
  * @param copy the options of the COPY that it is written as, if it is
+ * @param checkAccess throws once the user may no longer read
  */
 public record Subscribing(
-    Subscription subscription, List<Column> columns, @Nullable Map<String, String> copy)
+    Subscription subscription,
+    List<Column> columns,
+    @Nullable Map<String, String> copy,
+    Runnable checkAccess)
     implements Execution {
   static Subscribing start(
       Session session, Planning planning, Statement.Subscribe statement, Vector[] parameters) {
@@ -73,7 +77,11 @@ public record Subscribing(
     }
     // The feed holds what it needs, and a subscriber may stay for days.
     planning.close();
-    return new Subscribing(subscription, statement.columns(), statement.copy());
+    return new Subscribing(
+        subscription,
+        statement.columns(),
+        statement.copy(),
+        () -> Privileges.check(session, planning.plan()));
   }
 
   private static @Nullable Duration pinEvery(Statement.Subscribe statement) {

@@ -22,6 +22,9 @@ final class Differences {
   private final Executor thread;
   private final long maxBytes;
 
+  /** What all running readings have gathered. */
+  private long readingBytes;
+
   /** A query at an epoch, with its result if that is kept. */
   record Position(Followed query, Snapshot epoch, @Nullable Rows result) {}
 
@@ -64,17 +67,7 @@ final class Differences {
 
   private CompletableFuture<Rows> add(
       Followed query, Snapshot epoch, ShardAccess shards, int sign, Rows into) {
-    return new Reading(query, query.open(epoch, shards), sign, into, maxBytes)
-        .start()
-        .thenApply(rows -> {
-          if (rows.bytes() > maxBytes) {
-            throw new SqlException(
-                SqlState.PROGRAM_LIMIT_EXCEEDED,
-                "the changes to compare take more than the %d MB that this gateway has for them; subscribe again, or to fewer rows"
-                    .formatted(maxBytes >> 20));
-          }
-          return rows;
-        });
+    return new Reading(query, query.open(epoch, shards), sign, into, Long.MAX_VALUE).start();
   }
 
   /** Adds a cursor's rows to a multiset, until they end or it has passed a size. */
@@ -86,6 +79,7 @@ final class Differences {
     private final int sign;
     private final Rows into;
     private final long enoughBytes;
+    private long chargedBytes;
 
     Reading(Followed query, Cursor cursor, int sign, Rows into, long enoughBytes) {
       codec = RowCodec.of(query.types());
@@ -104,12 +98,31 @@ final class Differences {
     public void run() {
       try {
         if (advance()) {
-          cursor.close();
+          end();
           result.complete(into);
         }
       } catch (RuntimeException | StackOverflowError e) {
-        cursor.close();
+        end();
         result.completeExceptionally(e);
+      }
+    }
+
+    private void end() {
+      cursor.close();
+      readingBytes -= chargedBytes;
+      chargedBytes = 0;
+    }
+
+    private void charge() {
+      readingBytes += into.bytes() - chargedBytes;
+      chargedBytes = into.bytes();
+      if (readingBytes > maxBytes) {
+        throw new SqlException(
+            chargedBytes > maxBytes
+                ? SqlState.PROGRAM_LIMIT_EXCEEDED
+                : SqlState.INSUFFICIENT_RESOURCES,
+            "the rows to compare take more than the %d MB that this gateway has for them; subscribe again, or to fewer rows"
+                .formatted(maxBytes >> 20));
       }
     }
 
@@ -122,6 +135,7 @@ final class Differences {
             for (int i = 0; i < encoded.size; i++) {
               into.add(encoded.bytes(i), sign);
             }
+            charge();
           }
           case Step.Wait(var ready) -> {
             var _ = ready.whenCompleteAsync((_, _) -> run(), thread);

@@ -118,7 +118,7 @@ final class Feed {
     subscribers.removeIf(Mailbox::hasFailed);
     joiners.removeIf(joiner -> joiner.mailbox().hasFailed());
     if (subscribers.isEmpty() && joiners.isEmpty()) {
-      close(Subscription.ENDED);
+      close(Subscription.ended());
     }
     return !closed;
   }
@@ -233,12 +233,15 @@ final class Feed {
   /** Gives one subscriber the changes from its pin to the feed's epoch, while the feed goes on. */
   private void resume(Joiner joiner, Differences.Position at) {
     Followed then = plannedFor(joiner.epoch(), at);
-    CompletableFuture<Rows> missed =
-        all.differences.between(
-            new Differences.Position(then, joiner.epoch(), null), at.query(), at.epoch(), false);
+    Differences.Position pin = new Differences.Position(then, joiner.epoch(), null);
+    boolean scans = scans();
+    if (scans) {
+      all.capacity.startScan();
+    }
     Snapshot.Hold held = at.epoch().hold();
     var _ =
-        missed
+        Waiter.NOW
+            .thenCompose(_ -> all.differences.between(pin, at.query(), at.epoch(), false))
             .thenAccept(rows -> {
               List<Update> first = new ArrayList<>();
               if (joiner.wantsSnapshot()) {
@@ -249,6 +252,9 @@ final class Feed {
             })
             .whenComplete((_, failure) -> {
               held.close();
+              if (scans) {
+                all.capacity.endScan();
+              }
               if (failure != null) {
                 joiner.mailbox().fail(Waiter.forClient(failure));
               }

@@ -34,9 +34,10 @@ final class Rows {
   }
 
   private void add(Encoded row, long count) {
-    int before = counts.size();
-    counts.merge(row, count, (old, more) -> old + more == 0 ? null : old + more);
-    bytes += (long) (counts.size() - before) * (BYTES_PER_ENTRY + row.data.length);
+    Long merged = counts.merge(row, count, (old, more) -> old + more == 0 ? null : old + more);
+    long now = merged == null ? 0 : merged;
+    // Repeats count too, since each is sent as a row.
+    bytes += (Math.abs(now) - Math.abs(now - count)) * (BYTES_PER_ENTRY + row.data.length);
   }
 
   boolean isEmpty() {

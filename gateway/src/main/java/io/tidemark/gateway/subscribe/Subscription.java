@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One client's stream of changes. It belongs to the client's event loop. */
 public final class Subscription implements AutoCloseable {
-  static final SqlException ENDED =
-      new SqlException(SqlState.QUERY_CANCELED, "the subscription has ended");
-
   private static final Duration STALENESS_CHECKS = Duration.ofMillis(250);
 
   private final Mailbox mailbox = new Mailbox();
@@ -115,7 +112,11 @@ public final class Subscription implements AutoCloseable {
   @Override
   public void close() {
     endScan();
-    mailbox.fail(ENDED);
+    mailbox.fail(ended());
+  }
+
+  static SqlException ended() {
+    return new SqlException(SqlState.QUERY_CANCELED, "the subscription has ended");
   }
 
   private void commit(Snapshot epoch) {

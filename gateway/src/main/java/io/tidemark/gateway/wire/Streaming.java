@@ -19,6 +19,7 @@ final class Streaming {
 
   private final Client client;
   private final Subscription subscription;
+  private final Runnable checkAccess;
   private final List<Column> columns;
   private final Formats formats;
   private final @Nullable CopyWriter writer;
@@ -35,6 +36,7 @@ final class Streaming {
     this.client = client;
     this.formats = formats;
     subscription = execution.subscription();
+    checkAccess = execution.checkAccess();
     columns = execution.columns();
     writer = copy == null ? null : new CopyWriter(CopyOptions.of(copy), columns);
     encoding = copy == null ? Arrays.toString(formats.binary()) : copy;
@@ -49,6 +51,7 @@ final class Streaming {
 
   /** A client that fetches {@code limit} rows at a time gets fewer rather than wait for more. */
   Running.Progress advance(long limit) {
+    checkAccess.run();
     long most = isCopy() ? Long.MAX_VALUE : limit;
     Waiter waiter = client.session().waiter();
     for (int turn = 0; client.out().hasRoom(); turn++) {
