@@ -23,13 +23,22 @@ final class SourcePump {
 
   private static final int BUSY_EVENTS = 2048;
   private static final long FLUSH_BYTES = 4 << 20;
+
+  /**
+   * An epoch's rows take about three times their bytes in each of three copies, and cannot be
+   * evicted for some seven epochs. On their way they also fill the heap several times.
+   */
+  private static final int STORE_BYTES_PER_EPOCH_BYTE = 128;
+
   private static final long BACKLOG_REFRESH_NANOS = Duration.ofMillis(20).toNanos();
 
   private final WorkerContext context;
   private final Lane lane;
   private final Share share;
   private final Listener listener;
+  private final long maxEpochBytes;
   private @Nullable Epoch open;
+  private long flushedBytes;
   private boolean stepping;
   private int events;
   private long refreshedNanos;
@@ -48,6 +57,8 @@ final class SourcePump {
     this.lane = context.lanes().get(share.lane());
     this.share = share;
     this.listener = listener;
+    this.maxEpochBytes =
+        context.store().memoryBudgetBytes() / STORE_BYTES_PER_EPOCH_BYTE / context.lanes().size();
     this.refreshedNanos = context.clock().nanos() - BACKLOG_REFRESH_NANOS;
   }
 
@@ -63,6 +74,7 @@ final class SourcePump {
       }
       open = next;
       events = 0;
+      flushedBytes = 0;
       lane.intake()
           .open(next.plan, next.program.catalog(), next.program.plan()::columnsRead, share);
       if (!stepping) {
@@ -89,13 +101,16 @@ final class SourcePump {
     }
     Epoch epoch = requireNonNull(open);
     Dataflow dataflow = epoch.program.forSources(share.lane());
+    long bytes = flushedBytes + dataflow.pendingBytes();
     int read =
-        events < epoch.plan.eventBudget()
+        bytes < maxEpochBytes && events < epoch.plan.eventBudget()
             ? lane.intake().poll(dataflow, epoch.plan.eventBudget() - events)
             : 0;
     events += read;
-    read += lane.intake().pollReplays(dataflow);
+    // Half of the room is kept for live events, which come all through the epoch.
+    read += bytes < maxEpochBytes / 2 ? lane.intake().pollReplays(dataflow) : 0;
     if (dataflow.pendingBytes() > FLUSH_BYTES) {
+      flushedBytes += dataflow.pendingBytes();
       Dataflow.Output output = dataflow.flush();
       context.tenure().report(() -> listener.produced(epoch, output));
     }
