@@ -1,5 +1,7 @@
 package io.tidemark.consensus;
 
+import java.util.function.Consumer;
+import io.tidemark.consensus.log.Era;
 import io.tidemark.consensus.log.Condition;
 import io.tidemark.consensus.log.LogStore;
 import io.tidemark.consensus.log.Operation;
@@ -23,6 +25,7 @@ final class ActiveVoter implements RaftEngine.Listener {
   private final LogStore store;
   private final ReplicatedLog.StateMachine machine;
   private final RaftEngine raft;
+ private final Consumer<Era> onEnd;
 
   /** The log that it started from holds every record that was committed before. */
   private final Position startingEnd;
@@ -32,6 +35,7 @@ final class ActiveVoter implements RaftEngine.Listener {
   private Position applied = Position.START;
   private int uncommitted;
   private boolean leading;
+ private boolean ending;
 
   ActiveVoter(
       Platform platform,
@@ -39,10 +43,11 @@ final class ActiveVoter implements RaftEngine.Listener {
       Voters voters,
       LogStore store,
       int entriesPerSnapshot,
-      ReplicatedLog.StateMachine machine) {
+      ReplicatedLog.StateMachine machine, Consumer<Era> onEnd) {
     this.voters = voters;
     this.store = store;
-    this.machine = machine;
+    this.machine = machine; this.onEnd = onEnd;
+ store.onEnding(machine::eraMayEnd);
     startingEnd = store.log().end();
     raft = new RaftEngine(platform, loop, voters, store, entriesPerSnapshot, this);
   }
@@ -63,31 +68,34 @@ final class ActiveVoter implements RaftEngine.Listener {
   }
 
   void append(Operation operation) {
-    if (leading) {
-      waiting.add(operation);
+    if (leading && !ending) { ending = operation instanceof Operation.EndEra;
+ waiting.add(operation);
       fillWindow();
     }
   }
 
-  Optional<NodeId> leader() {
+  void handOverTo(NodeId voter) { if (leading) { voters.send(voter, new Message.TakeOver(store.term(), store.log().end())); } }
+
+ Optional<NodeId> leader() {
     return raft.leader();
   }
 
   /** An entry of a later term shows that the rest of the starting log was never committed. */
   boolean isCaughtUp() {
-    return !startingEnd.isAfter(applied);
+    return !startingEnd.isAfter(applied) && !store.log().isEnding();
   }
 
   String waitingFor() {
     if (leader().isEmpty()) {
       return "a majority of the coordinators " + voters.all() + " to elect a leader";
     }
-    return isCaughtUp() ? "" : "the leader to commit the log up to entry " + startingEnd.index();
+    return isCaughtUp() ? "" : "the leader to commit the log up to entry " + store.log().end().index();
   }
 
   @Override
   public void apply(Position position, Operation operation) {
-    applied = position;
+    if (voters.hasLeft()) { return; }
+ applied = position;
     if (leading) {
       uncommitted--;
       fillWindow();
@@ -95,7 +103,8 @@ final class ActiveVoter implements RaftEngine.Listener {
     switch (operation) {
       case Operation.Apply(byte[] record) -> machine.apply(record);
       case Operation.OpenTerm() -> setLeading(raft.leadsIn(position.term()));
-      case Operation.Admit admit -> {
+      case Operation.EndEra(var seats) -> onEnd.accept(voters.era().next(seats, new Snapshot(position, machine.snapshot())));
+ case Operation.Admit admit -> {
         if (admissionsUnderWay.remove(admit)) {
           voters.send(
               admit.voter(),
@@ -120,7 +129,7 @@ final class ActiveVoter implements RaftEngine.Listener {
   public void notLeading() {
     waiting.clear();
     admissionsUnderWay.clear();
-    uncommitted = 0;
+    uncommitted = 0; ending = false;
     setLeading(false);
   }
 

@@ -1,5 +1,8 @@
 package io.tidemark.consensus;
 
+import io.tidemark.consensus.log.Era;
+import java.util.OptionalLong;
+import java.util.SortedMap;
 import io.tidemark.types.NodeId;
 import java.util.Optional;
 import java.util.Set;
@@ -27,6 +30,13 @@ public interface ReplicatedLog {
      * leads. A node that is cut off may believe for a while that it still does.
      */
     void leadershipChanged(boolean leading);
+
+ /**
+ * Says that other voters may take over from now on, so that this one's state must not vouch for
+ * anything until it {@linkplain #isCaughtUp is caught up} again. A majority has been told this
+ * before the next era applies a record.
+ */
+ void eraMayEnd();
   }
 
   /**
@@ -39,7 +49,8 @@ public interface ReplicatedLog {
   Optional<NodeId> leader();
 
   /**
-   * Returns whether this node has applied every record that was committed before it started. Until
+   * Returns whether this node has applied every record that was committed before it started, and its
+ * era is not about to end. Until
    * then, its state must not vouch for anything.
    */
   boolean isCaughtUp();
@@ -58,4 +69,22 @@ public interface ReplicatedLog {
    * @throws IllegalArgumentException if one of them is not a voter
    */
   void proceedWithout(Set<NodeId> lost);
+
+ /** Returns the latest era that this node knows to have begun, or {@link Era#NONE}. */
+ Era era();
+
+ /** Prepares the disk of a node that is no voter to become one. */
+ void standBy();
+
+ /** Returns this process's run, if it could take a seat in the next era now. */
+ OptionalLong readyRun();
+
+ /**
+ * Tries to pass the log on to these voters, as {@link #append} tries. The next era starts at once
+ * if a majority of the seats name runs that are still alive, and otherwise when all voters run.
+ */
+ void changeVoters(SortedMap<NodeId, Era.Seat> seats);
+
+ /** Invites another voter to lead. It declines if its log is behind, so call this repeatedly. */
+ void handOverTo(NodeId voter);
 }

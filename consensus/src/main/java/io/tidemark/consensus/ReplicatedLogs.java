@@ -1,5 +1,6 @@
 package io.tidemark.consensus;
 
+import io.tidemark.consensus.log.Era;
 import io.tidemark.consensus.log.History;
 import io.tidemark.consensus.log.LogFile;
 import io.tidemark.runtime.Disk;
@@ -11,7 +12,10 @@ import java.util.TreeSet;
 
 /** Creates and opens a voter's end of the {@link ReplicatedLog}. */
 public final class ReplicatedLogs {
-  /** About half a minute of commits. */
+  /** How many voters there may be. */
+ public static final List<Integer> COUNTS = List.of(1, 3, 5);
+
+ /** About half a minute of commits. */
   private static final int ENTRIES_PER_SNAPSHOT = 512;
 
   private ReplicatedLogs() {}
@@ -24,12 +28,13 @@ public final class ReplicatedLogs {
    * @throws IllegalStateException if the disk already holds a log
    */
   public static void create(Disk disk, List<NodeId> voters) {
-    var file = new LogFile(disk, sorted(voters));
+    if (!COUNTS.contains(voters.size())) { throw new IllegalArgumentException("a cluster needs 1, 3 or 5 coordinators, not " + voters); }
+ var file = new LogFile(disk, sorted(voters));
     if (file.exists()) {
       throw new IllegalStateException(
           "cannot create a cluster: " + disk + " already holds a coordinator's log");
     }
-    file.rewrite(0, History.EMPTY);
+    file.rewrite(Era.first(sorted(voters)), 0, History.EMPTY);
   }
 
   /** Returns whether the data folder holds a log, in whatever condition. */
@@ -40,7 +45,8 @@ public final class ReplicatedLogs {
   /**
    * Starts this node's voter. The other voters must be introduced to the network.
    *
-   * @throws IllegalStateException if the disk holds a log of other voters or of another format
+   * @param voters those that the cluster was created with. They count only until they first change.
+ * @throws IllegalStateException if the disk holds a log of other voters or of another format
    */
   public static ReplicatedLog open(
       Platform platform, Loop loop, List<NodeId> voters, ReplicatedLog.StateMachine machine) {
@@ -53,19 +59,13 @@ public final class ReplicatedLogs {
       List<NodeId> voters,
       int entriesPerSnapshot,
       ReplicatedLog.StateMachine machine) {
-    if (!voters.contains(platform.network().self())) {
-      throw new IllegalArgumentException(
-          platform.network().self() + " is not among the coordinators " + voters);
-    }
+    
     return new Voter(platform, loop, sorted(voters), entriesPerSnapshot, machine).start();
   }
 
   private static List<NodeId> sorted(List<NodeId> voters) {
     List<NodeId> sorted = List.copyOf(new TreeSet<>(voters));
-    if (sorted.size() != voters.size() || !List.of(1, 3, 5).contains(sorted.size())) {
-      throw new IllegalArgumentException(
-          "a cluster needs 1, 3 or 5 different coordinators, not " + voters);
-    }
+    if (sorted.size() != voters.size()) { throw new IllegalArgumentException("a coordinator is named twice in " + voters); }
     return sorted;
   }
 }

@@ -1,55 +1,79 @@
 package io.tidemark.consensus;
 
-import io.tidemark.consensus.log.History;
+import io.tidemark.consensus.restart.Admission;
+import io.tidemark.runtime.Channel;
+import java.time.Duration;
+import io.tidemark.consensus.log.Era;
+import io.tidemark.consensus.wire.Letter;
+import java.util.List;
 import io.tidemark.consensus.log.LogFile;
 import io.tidemark.consensus.log.LogStore;
-import io.tidemark.consensus.log.Operation;
-import io.tidemark.consensus.restart.Admission;
-import io.tidemark.consensus.wire.Message;
-import io.tidemark.consensus.wire.Voters;
-import io.tidemark.runtime.Channel;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import io.tidemark.runtime.Loop;
-import io.tidemark.runtime.Platform;
+import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
-import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import io.tidemark.consensus.log.Operation;
+import java.util.Optional;
+import java.util.OptionalLong;
+import io.tidemark.runtime.Platform;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import io.tidemark.consensus.wire.Voters;
+import io.tidemark.consensus.log.History;
+import io.tidemark.consensus.log.Condition;
+import io.tidemark.consensus.wire.Message;
 
 /**
- * One run of a voter: it waits for admission, makes what it learned durable, and then is active.
+ * One run of a voter. In each era that it belongs to, it waits for admission, makes what it learned
+ * durable, and then is active. Outside of them it only tells others which era it knows.
  */
 final class Voter implements ReplicatedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
+  private static final Duration KNOCK = Duration.ofMillis(250);
+
   private final Platform platform;
+  private final Network network;
   private final Loop loop;
-  private final Voters voters;
+  private final Loop diskLoop;
   private final int entriesPerSnapshot;
-  private final StateMachine machine;
+  private final ReplicatedLog.StateMachine machine;
   private final LogFile file;
-  private final Admission admission;
+  private final long run;
+  private final Set<NodeId> lost = new TreeSet<>();
+  private Condition condition;
+  private Voters voters;
+  private @Nullable Admission admission;
   private @Nullable LogStore store;
   private @Nullable ActiveVoter active;
 
   Voter(
       Platform platform,
       Loop loop,
-      List<NodeId> sortedVoters,
+      List<NodeId> firstVoters,
       int entriesPerSnapshot,
-      StateMachine machine) {
+      ReplicatedLog.StateMachine machine) {
     this.platform = platform;
+    this.network = platform.network();
     this.loop = loop;
     this.entriesPerSnapshot = entriesPerSnapshot;
     this.machine = machine;
-    voters = new Voters(sortedVoters, platform.network(), platform.newRandom().nextLong());
-    file = new LogFile(platform.disk(), sortedVoters);
-    admission = new Admission(voters, loop, file.read(), this::admitted);
+    diskLoop = platform.newLoop("log-disk");
+    run = platform.newRandom().nextLong();
+    file = new LogFile(platform.disk(), firstVoters);
+    LogFile.Contents found = file.read();
+    condition = found.condition();
+    boolean isGuess = condition != Condition.INTACT && found.era().number() == 1;
+    voters = new Voters(isGuess && !firstVoters.contains(network.self()) ? Era.NONE : found.era(), network, run);
+    enter(found);
   }
 
   /** Starts the voter, which from now on belongs to its loop. */
   Voter start() {
-    loop.execute(admission::start);
-    platform.network().listen(Channel.RAFT, Message.class, loop, this::receive);
+    network.listen(Channel.RAFT, Letter.class, loop, this::receive);
+    loop.repeat(KNOCK, this::knock);
     return this;
   }
 
@@ -73,38 +97,144 @@ final class Voter implements ReplicatedLog {
   @Override
   public String waitingFor() {
     if (store == null) {
-      return admission.waitingFor();
+      return admission == null ? "a place among the coordinators" : admission.waitingFor();
     }
     return store
         .failure()
         .map(failure -> "its disk to work again: " + failure)
-        .orElseGet(() -> active == null ? "its disk to store the log" : active.waitingFor());
+        .orElseGet(() -> active != null ? active.waitingFor() : isVoter() ? "its disk to store the log" : "");
   }
 
   @Override
-  public void proceedWithout(Set<NodeId> lost) {
-    if (!voters.all().containsAll(lost)) {
+  public void proceedWithout(Set<NodeId> givenUp) {
+    if (isVoter() && !voters.all().containsAll(givenUp)) {
       throw new IllegalArgumentException(
-          new TreeSet<>(lost) + " are not all among the coordinators " + voters.all());
+          new TreeSet<>(givenUp) + " are not all among the coordinators " + voters.all());
     }
-    admission.giveUpOn(lost);
+    lost.addAll(givenUp);
+    if (admission != null) {
+      admission.giveUpOn(givenUp);
+    }
   }
 
-  private void receive(NodeId from, Message message) {
-    if (!voters.all().contains(from)) {
+  @Override
+  public Era era() {
+    return condition == Condition.INTACT || voters.era().number() > 1 ? voters.era() : Era.NONE;
+  }
+
+  @Override
+  public void standBy() {
+    if (!isVoter() && store == null) {
+      keep(0, History.EMPTY);
+    }
+  }
+
+  @Override
+  public OptionalLong readyRun() {
+    boolean ready = isVoter() ? isCaughtUp() : store != null && store.isDurable();
+    return ready && waitingFor().isEmpty() ? OptionalLong.of(run) : OptionalLong.empty();
+  }
+
+  @Override
+  public void changeVoters(SortedMap<NodeId, Era.Seat> seats) {
+    if (active != null) {
+      active.append(new Operation.EndEra(seats));
+    }
+  }
+
+  @Override
+  public void handOverTo(NodeId voter) {
+    if (active != null) {
+      active.handOverTo(voter);
+    }
+  }
+
+  private boolean isVoter() {
+    return voters.all().contains(network.self());
+  }
+
+  private void receive(NodeId from, Letter letter) {
+    switch (letter) {
+      case Letter.Moved(Era era) -> moveTo(era);
+      case Letter.Knock(int era) -> compare(from, era);
+      case Letter.Within(int era, Message message) -> {
+        if (era != voters.era().number()) {
+          compare(from, era);
+        } else if (voters.all().contains(from) && active != null) {
+          active.receive(from, message);
+        } else if (voters.all().contains(from) && admission != null) {
+          admission.receive(from, message);
+        }
+      }
+    }
+  }
+
+  private void compare(NodeId other, int otherEra) {
+    Era era = voters.era();
+    if (otherEra > era.number()) {
+      network.send(other, Channel.RAFT, new Letter.Knock(era.number()));
+    } else if (otherEra < era.number() && era.number() > 1) {
+      network.send(other, Channel.RAFT, new Letter.Moved(era));
+    }
+  }
+
+  /** A voter that has retired may be the only one that knows of its successors' era. */
+  private void knock() {
+    if (!isVoter()) {
+      voters.all().forEach(voter -> network.send(voter, Channel.RAFT, new Letter.Knock(voters.era().number())));
+    }
+  }
+
+  private void moveTo(Era era) {
+    if (era.number() <= voters.era().number()) {
       return;
     }
-    if (active == null) {
-      admission.receive(from, message);
-    } else {
-      active.receive(from, message);
+    LOG.info("The coordinators are now {}", era.voters());
+    voters.leave();
+    if (store != null) {
+      store.close();
+    }
+    ActiveVoter old = active;
+    active = null;
+    store = null;
+    admission = null;
+    voters = new Voters(era, network, run);
+    if (old != null) {
+      old.notLeading();
+    }
+    machine.eraMayEnd();
+    enter(new LogFile.Contents(condition, era, era.start().position().term(), new History(era.start(), List.of())));
+    if (!isVoter() && condition == Condition.INTACT) {
+      standBy();
+    }
+    voters.others().forEach(voter -> network.send(voter, Channel.RAFT, new Letter.Moved(era)));
+  }
+
+  private void enter(LogFile.Contents found) {
+    voters.era().seats().forEach((voter, seat) -> network.introduce(voter, seat.address()));
+    if (isVoter()) {
+      var waiting = new Admission(voters, loop, found, this::admitted);
+      admission = waiting;
+      lost.retainAll(voters.all());
+      if (!lost.isEmpty()) {
+        waiting.giveUpOn(lost);
+      }
+      loop.execute(waiting::start);
     }
   }
 
   private void admitted(int term, History history) {
-    var opened = new LogStore(file, loop, platform.newLoop("log-disk"), term, history);
-    store = opened;
+    // The operator's word was about logs that this run has now done without.
+    lost.clear();
+    LogStore opened = keep(term, history);
     opened.whenDurable(() ->
-        active = new ActiveVoter(platform, loop, voters, opened, entriesPerSnapshot, machine));
+        active = new ActiveVoter(platform, loop, voters, opened, entriesPerSnapshot, machine, this::moveTo));
+  }
+
+  private LogStore keep(int term, History history) {
+    var opened = new LogStore(file, loop, diskLoop, voters.era(), term, history);
+    store = opened;
+    opened.whenDurable(() -> condition = Condition.INTACT);
+    return opened;
   }
 }

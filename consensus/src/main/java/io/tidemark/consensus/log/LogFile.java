@@ -16,9 +16,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class LogFile {
   /** What could be read. A damaged file still gives the log up to the damage. */
-  public record Contents(Condition condition, int term, History history) {}
+  public record Contents(Condition condition, Era era, int term, History history) {}
 
-  record Image(List<NodeId> voters, int term, History history) {}
+  record Image(Era era, int term, History history) {}
 
   /** Sets the term, and replaces the entries from an index on. */
   record Update(int term, long fromIndex, List<Entry> entries) {}
@@ -28,12 +28,13 @@ public final class LogFile {
   private static final String NAME = "log";
 
   private final Disk folder;
-  private final List<NodeId> voters;
+  private final Era first;
   private Disk.@Nullable File appender;
 
-  public LogFile(Disk dataFolder, List<NodeId> voters) {
+  /** Takes the voters that the cluster was created with, for a disk that names none. */
+ public LogFile(Disk dataFolder, List<NodeId> voters) {
     folder = dataFolder.folder(FOLDER);
-    this.voters = voters;
+    first = Era.first(voters);
   }
 
   public boolean exists() {
@@ -45,16 +46,16 @@ public final class LogFile {
    */
   public Contents read() {
     if (!exists()) {
-      return new Contents(Condition.EMPTY, 0, History.EMPTY);
+      return new Contents(Condition.EMPTY, first, 0, History.EMPTY);
     }
     Blocks.Scan scan = Blocks.scan(readableBytes());
     if (scan.bodies().isEmpty()) {
-      return new Contents(Condition.DAMAGED, 0, History.EMPTY);
+      return new Contents(Condition.DAMAGED, first, 0, History.EMPTY);
     }
     Image image = Codec.decode(scan.bodies().getFirst(), Image.class);
-    if (!image.voters().equals(voters)) {
+    if (image.era().number() == 1 && !image.era().voters().equals(first.voters())) {
       throw new IllegalStateException(
-          "this cluster was created with the coordinators " + image.voters() + ", not " + voters);
+          "this cluster was created with the coordinators " + image.era().voters() + ", not " + first.voters());
     }
     int term = image.term();
     var log = new Log(image.history());
@@ -63,17 +64,17 @@ public final class LogFile {
       term = update.term();
       log.replaceFrom(update.fromIndex(), update.entries());
     }
-    return new Contents(scan.damaged() ? Condition.DAMAGED : Condition.INTACT, term, log.history());
+    return new Contents(scan.damaged() ? Condition.DAMAGED : Condition.INTACT, image.era(), term, log.history());
   }
 
   /** Replaces the file, atomically and durably. */
-  public void rewrite(int term, History history) {
+  public void rewrite(Era era, int term, History history) {
     Disk.File old = appender;
     appender = null;
     if (old != null) {
       old.close();
     }
-    folder.replace(NAME, Blocks.frame(Codec.encode(new Image(voters, term, history))));
+    folder.replace(NAME, Blocks.frame(Codec.encode(new Image(era, term, history))));
   }
 
   /** Appends durably. After a start or a failure, the file must be rewritten first. */

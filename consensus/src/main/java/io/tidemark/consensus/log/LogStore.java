@@ -27,9 +27,12 @@ public final class LogStore {
   private final Loop loop;
   private final Loop diskLoop;
   private final Log log;
+ private final Era era;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private Consumer<Position> onSync = _ -> {};
-  private int term;
+  private Runnable onEnding = () -> {};
+ private boolean closed;
+ private int term;
   private long changes;
   private long durableChanges;
   private long firstUnwrittenIndex;
@@ -38,11 +41,12 @@ public final class LogStore {
   private @Nullable String failure;
 
   /** Starts to replace the file with this term and history. */
-  public LogStore(LogFile file, Loop loop, Loop diskLoop, int term, History history) {
+  public LogStore(LogFile file, Loop loop, Loop diskLoop, Era era, int term, History history) {
     this.file = file;
     this.loop = loop;
     this.diskLoop = diskLoop;
-    this.term = term;
+    this.era = era;
+this.term = term;
     log = new Log(history);
     changed();
   }
@@ -66,6 +70,7 @@ public final class LogStore {
   public void replaceFrom(long index, List<Entry> entries) {
     log.replaceFrom(index, entries);
     firstUnwrittenIndex = Math.min(firstUnwrittenIndex, index);
+ if (log.isEnding()) { onEnding.run(); }
     changed();
   }
 
@@ -93,7 +98,13 @@ public final class LogStore {
     onSync = listener;
   }
 
-  /** Returns why the last write failed, if it did. */
+  /** Tells the listener of an entry that ends the era, before that entry can be durable. */
+ public void onEnding(Runnable listener) { onEnding = listener; }
+
+ /** Starts no more writes and runs no more actions, so that another store can have the file. */
+ public void close() { closed = true; }
+
+ /** Returns why the last write failed, if it did. */
   public Optional<String> failure() {
     return Optional.ofNullable(failure);
   }
@@ -107,7 +118,7 @@ public final class LogStore {
     }
   }
 
-  private void write() {
+  private void write() { if (closed) { return; }
     Runnable write = nextWrite();
     long covered = changes;
     Position end = log.end();
@@ -127,15 +138,15 @@ public final class LogStore {
     int currentTerm = term;
     if (needsRewrite) {
       History history = log.history();
-      return () -> file.rewrite(currentTerm, history);
+      return () -> file.rewrite(era, currentTerm, history);
     }
     var update =
         new LogFile.Update(term, firstUnwrittenIndex, log.entriesFrom(firstUnwrittenIndex));
     return () -> file.append(update);
   }
 
-  private void written(long covered, Position end) {
-    if (failure != null) {
+  private void written(long covered, Position end) { if (closed) { return; }
+ if (failure != null) {
       LOG.info("The coordinators' log can be written again");
       failure = null;
     }
@@ -145,7 +156,7 @@ public final class LogStore {
       write();
     }
     onSync.accept(end);
-    while (!waiters.isEmpty() && waiters.element().changes <= covered) {
+    while (!closed && !waiters.isEmpty() && waiters.element().changes <= covered) {
       waiters.remove().action.run();
     }
   }

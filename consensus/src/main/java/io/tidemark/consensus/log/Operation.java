@@ -1,5 +1,6 @@
 package io.tidemark.consensus.log;
 
+import java.util.SortedMap;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.NodeId;
 
@@ -14,4 +15,7 @@ public sealed interface Operation {
 
   /** Shows, by being committed, that a quorum works without this run of a restarted voter. */
   record Admit(NodeId voter, long run) implements Operation {}
+
+ /** Passes the log on to the voters of the next era. Entries after it count for nothing. */
+ record EndEra(SortedMap<NodeId, Era.Seat> seats) implements Operation {}
 }

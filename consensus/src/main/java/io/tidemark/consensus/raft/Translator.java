@@ -50,7 +50,7 @@ final class Translator {
       case PreVoteResponse response -> new Message.PreVote(term, response.isGranted());
       case VoteRequest request ->
           new Message.AskVote(
-              term, new Position(request.getLastLogTerm(), request.getLastLogIndex()), run);
+              term, new Position(request.getLastLogTerm(), request.getLastLogIndex()), run, !request.isSticky());
       case VoteResponse response ->
           new Message.Vote(term, response.isGranted(), requireNonNull(candidateRuns.get(to)));
       case AppendEntriesRequest request ->
@@ -94,7 +94,7 @@ final class Translator {
               .setTerm(term)
               .setGranted(granted)
               .build();
-      case Message.AskVote(int term, Position end, long candidateRun) -> {
+      case Message.AskVote(int term, Position end, long candidateRun, boolean invited) -> {
         candidateRuns.put(from, candidateRun);
         yield FACTORY
             .createVoteRequestBuilder()
@@ -103,7 +103,7 @@ final class Translator {
             .setTerm(term)
             .setLastLogTerm(end.term())
             .setLastLogIndex(end.index())
-            .setSticky(true)
+            .setSticky(!invited)
             .build();
       }
       case Message.Vote(int term, boolean granted, long candidateRun) ->
@@ -114,7 +114,9 @@ final class Translator {
               .setTerm(term)
               .setGranted(granted && candidateRun == run)
               .build();
-      case Message.Append append -> fromWire(sender, append);
+      case Message.TakeOver(int term, Position end) ->
+ FACTORY.createTriggerLeaderElectionRequestBuilder().setGroupId(GROUP).setSender(sender).setTerm(term).setLastLogTerm(end.term()).setLastLogIndex(end.index()).build();
+ case Message.Append append -> fromWire(sender, append);
       case Message.Appended(int term, long sequence, long lastIndex) ->
           FACTORY
               .createAppendEntriesSuccessResponseBuilder()

@@ -22,10 +22,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a voter out of Raft after each start, because its disk may be an old copy and nothing on it
- * would show that. It gathers the newest log and the highest term, and is let in on either of two
+ * would show that. It gathers the newest log and the highest term, and is let in on any of three
  * proofs that these cover every vote and acknowledgement that it gave before:
  *
  * <ul>
+ *   <li>The record that began the era names this run, so there was no earlier one in the era.
  *   <li>A leader has committed a record that names this run. The voter is silent, so the quorum did
  *       not include it, and every member of that quorum now refuses any candidate from before.
  *   <li>Every other voter has reported. A committed record was on a majority of the disks, so one
@@ -70,7 +71,7 @@ public final class Admission {
     reports.put(voters.self(), condition);
   }
 
-  public void start() {
+  public void start() { if (voters.era().isFounder(voters.self(), voters.run())) { finish("it was running before these coordinators took over"); }
     tick();
   }
 
@@ -97,9 +98,7 @@ public final class Admission {
 
   private void tick() {
     finishIfAllReported();
-    if (done) {
-      return;
-    }
+    if (done || voters.hasLeft()) { return; }
     if (++ticks % TICKS_PER_ROUND == 0) {
       logWait();
       reports.keySet().retainAll(List.of(voters.self()));
@@ -176,7 +175,7 @@ public final class Admission {
   }
 
   private void finish(String proof) {
-    if (!done) {
+    if (!done && !voters.hasLeft()) {
       done = true;
       LOG.info(
           "{} (log {}) joins the coordinators at {}: {}",

@@ -1,34 +1,69 @@
 package io.tidemark.consensus.wire;
 
-import io.tidemark.consensus.log.Condition;
 import io.tidemark.consensus.log.History;
 import io.tidemark.runtime.Channel;
+import io.tidemark.consensus.log.Condition;
+import io.tidemark.consensus.log.Era;
+import java.util.List;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
-import java.util.List;
+/** The voters of one era, as one run of one of them reaches them. */
+public final class Voters {
+  private final Era era;
+  private final Network network;
+  private final long run;
+  private boolean left;
 
-/** The voters, sorted, as one run of one of them reaches them. */
-public record Voters(List<NodeId> all, Network network, long run) {
+  public Voters(Era era, Network network, long run) {
+    this.era = era;
+    this.network = network;
+    this.run = run;
+  }
+
+  public Era era() {
+    return era;
+  }
+
+  public long run() {
+    return run;
+  }
+
+  /** Returns the voters, sorted. */
+  public List<NodeId> all() {
+    return era.voters();
+  }
+
   public NodeId self() {
     return network.self();
   }
 
   public List<NodeId> others() {
-    return all.stream().filter(voter -> !voter.equals(self())).toList();
+    return all().stream().filter(voter -> !voter.equals(self())).toList();
   }
 
   public int majority() {
-    return all.size() / 2 + 1;
+    return all().size() / 2 + 1;
+  }
+
+  /** Says that the era is over, so that nothing more is sent or done in it. */
+  public void leave() {
+    left = true;
+  }
+
+  public boolean hasLeft() {
+    return left;
   }
 
   public void send(NodeId to, Message message) {
-    network.send(to, Channel.RAFT, message);
+    if (!left) {
+      network.send(to, Channel.RAFT, new Letter.Within(era.number(), message));
+    }
   }
 
   /** Tells a restarted voter what this one holds. */
   public void answer(
       NodeId to, Message.Survey survey, Condition condition, int term, History history) {
     History newer = history.end().isAfter(survey.end()) ? history : null;
-    send(to, new Message.Report(survey.run(), survey.round(), all, condition, term, newer));
+    send(to, new Message.Report(survey.run(), survey.round(), all(), condition, term, newer));
   }
 }
