@@ -1,5 +1,8 @@
 package io.tidemark.client;
 
+import io.tidemark.protocol.NodeVerb;
+import io.tidemark.protocol.Roster;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -51,7 +54,7 @@ public final class ClusterClient implements Cluster {
       new Outcome.Failed(SqlState.CANNOT_CONNECT_NOW, "no leading coordinator answers");
 
   private final Platform platform;
-  private final List<NodeId> coordinators;
+  private final Supplier<Roster> roster;
   private final LocalShards localShards;
   private final Loop loop;
   private final EpochFeed feed;
@@ -67,14 +70,14 @@ public final class ClusterClient implements Cluster {
   private final Map<Long, Snapshot> pinned = new ConcurrentHashMap<>();
   private long generation;
 
-  private ClusterClient(Platform platform, List<NodeId> coordinators, LocalShards localShards) {
+  private ClusterClient(Platform platform, Supplier<Roster> roster, LocalShards localShards) {
     this.platform = platform;
-    this.coordinators = coordinators;
+    this.roster = roster;
     this.localShards = localShards;
     loop = platform.newLoop("client");
     feed = new EpochFeed(platform.network(), this::snapshotOf);
-    lease = new Lease(platform, coordinators, feed);
-    confirmer = new Confirmer(platform, loop, coordinators, feed, lease);
+    lease = new Lease(platform, roster, feed);
+    confirmer = new Confirmer(platform, loop, roster, feed, lease);
     gauge = new PressureGauge(platform.clock());
     reads = new ReadRouter(platform, feed, lease, gauge);
     batches = new ReadBatches(platform, feed, lease, gauge, reads);
@@ -85,9 +88,8 @@ public final class ClusterClient implements Cluster {
   }
 
   /** Connects, and stays connected for as long as the node lives. */
-  public static Cluster start(
-      Platform platform, List<NodeId> coordinators, LocalShards localShards) {
-    ClusterClient client = new ClusterClient(platform, coordinators, localShards);
+  public static Cluster start(Platform platform, Supplier<Roster> roster, LocalShards localShards) {
+    ClusterClient client = new ClusterClient(platform, roster, localShards);
     client.feed.onChange(() -> client.loop.execute(client::feedChanged));
     // Handled on the network's threads, so that a query waits for no further hop.
     platform.network().listen(Channel.GATEWAY, ToGateway.class, Runnable::run, client::receive);
@@ -176,6 +178,12 @@ public final class ClusterClient implements Cluster {
   }
 
   @Override
+ public CompletableFuture<Boolean> administer(String verb, List<NodeId> nodes) {
+ Command order = new Command.Administer(NodeVerb.valueOf(verb), nodes);
+ return confirmed(loop).thenCompose(_ -> command(order, Boolean.class, OUTCOME_UNKNOWN));
+ }
+
+ @Override
   public CompletableFuture<byte[]> write(byte[] request) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     if (writeBytesInFlight.getAndAdd(request.length) > MAX_WRITE_BYTES_IN_FLIGHT) {
@@ -242,7 +250,7 @@ public final class ClusterClient implements Cluster {
   private long submit(Command command, Outcome.Failed onSilence, CompletableFuture<byte[]> result) {
     return commands.submit(
         id ->
-            coordinators.forEach(node ->
+            roster.get().coordinators().forEach(node ->
                 platform
                     .network()
                     .send(node, Channel.COORDINATOR, new ToCoordinator.Submit(id, command))),

@@ -1,7 +1,8 @@
 package io.tidemark.client;
 
 import static java.util.function.Predicate.not;
-
+import io.tidemark.protocol.Roster;
+import java.util.function.Supplier;
 import io.tidemark.client.Cluster.Confirmation;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
@@ -43,8 +44,7 @@ final class Confirmer {
   private final Network network;
   private final Clock clock;
   private final Loop loop;
-  private final List<NodeId> coordinators;
-  private final int majority;
+  private final Supplier<Roster> roster;
   private final EpochFeed feed;
   private final Lease lease;
 
@@ -52,7 +52,8 @@ final class Confirmer {
   private final List<Group> groups = new ArrayList<>();
   private @Nullable Group arriving;
   private @Nullable Round round;
-  private List<NodeId> quickest;
+  private Roster witnesses;
+ private List<NodeId> quickest;
   private boolean scheduled;
   private long rounds;
   private long roundsAtAnnouncement;
@@ -92,15 +93,15 @@ final class Confirmer {
     }
   }
 
-  Confirmer(Platform platform, Loop loop, List<NodeId> coordinators, EpochFeed feed, Lease lease) {
+  Confirmer(Platform platform, Loop loop, Supplier<Roster> roster, EpochFeed feed, Lease lease) {
     this.network = platform.network();
     this.clock = platform.clock();
     this.loop = loop;
-    this.coordinators = coordinators;
-    this.majority = coordinators.size() / 2 + 1;
+    this.roster = roster;
+ this.witnesses = roster.get();
     this.feed = feed;
     this.lease = lease;
-    this.quickest = coordinators;
+    this.quickest = witnesses.coordinators();
     // Answers to an earlier process of this node must not pass for answers to this one.
     this.rounds = platform.newRandom().nextLong();
     this.roundsAtAnnouncement = rounds;
@@ -144,13 +145,13 @@ final class Confirmer {
     synchronized (this) {
       Round current = round;
       if (current == null
-          || current.request.round() != answer.round()
+          || current.request.round() != answer.round() || answer.era() != witnesses.era()
           || current.answered.contains(coordinator)) {
         return;
       }
       current.answered.add(coordinator);
       current.highestEpoch = Math.max(current.highestEpoch, answer.highestEpoch());
-      if (current.answered.size() < majority) {
+      if (current.answered.size() < witnesses.majority()) {
         return;
       }
       round = null;
@@ -172,8 +173,7 @@ final class Confirmer {
               && feed.knowledge(feed.newest()).epoch() > current.request.knowledge().epoch();
       long pauseNanos = learned ? 0 : BUSY_PERIOD_NANOS - tookNanos;
       scheduled = arriving != null || !groups.isEmpty();
-      if (!groups.isEmpty() && !learned) {
-        quickest = coordinators;
+      if (!groups.isEmpty() && !learned) { quickest = witnesses.coordinators();
       }
       startsNext = scheduled && pauseNanos <= 0;
       if (scheduled && !startsNext) {
@@ -215,6 +215,12 @@ final class Confirmer {
       long now = clock.nanos();
       groups.stream().filter(group -> now - group.sinceNanos > GIVE_UP_NANOS).forEach(expired::add);
       groups.removeAll(expired);
+ if (roster.get().era() != witnesses.era()) {
+ // Majorities of different eras need not meet, so a round counts one era's answers only.
+ witnesses = roster.get();
+ quickest = witnesses.coordinators();
+ round = null;
+ }
       if (round != null && now - round.askedNanos > ASK_ALL_NANOS) {
         round.askedNanos = now;
         round.hedged = true;
@@ -235,7 +241,7 @@ final class Confirmer {
     if (repeated == null) {
       startRound();
     } else {
-      ask(coordinators, repeated);
+      ask(roster.get().coordinators(), repeated);
     }
   }
 

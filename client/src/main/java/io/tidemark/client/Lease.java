@@ -1,5 +1,7 @@
 package io.tidemark.client;
 
+import io.tidemark.protocol.Roster;
+import java.util.function.Supplier;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Platform;
@@ -24,7 +26,7 @@ final class Lease {
   private static final long OVERDUE_NANOS = Duration.ofMillis(250).toNanos();
 
   private final Platform platform;
-  private final List<NodeId> coordinators;
+  private final Supplier<Roster> roster;
   private final EpochFeed feed;
   private final long incarnation;
   private final Map<Long, Integer> held = new ConcurrentHashMap<>();
@@ -35,9 +37,9 @@ final class Lease {
 
   private record Sample(long atNanos, long epoch) {}
 
-  Lease(Platform platform, List<NodeId> coordinators, EpochFeed feed) {
+  Lease(Platform platform, Supplier<Roster> roster, EpochFeed feed) {
     this.platform = platform;
-    this.coordinators = coordinators;
+    this.roster = roster;
     this.feed = feed;
     this.incarnation = platform.newRandom().nextLong();
     this.renewedNanos = platform.clock().nanos();
@@ -91,6 +93,6 @@ final class Lease {
                 .distinct()
                 .sorted()
                 .toList());
-    coordinators.forEach(node -> platform.network().send(node, Channel.COORDINATOR, status));
+    roster.get().coordinators().forEach(node -> platform.network().send(node, Channel.COORDINATOR, status));
   }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.coordinator;
 
+import java.util.OptionalLong;
+import io.tidemark.coordinator.membership.Register;
+import java.util.SortedMap;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -48,7 +51,7 @@ public final class Coordinator {
 
   private final Platform platform;
   private final Network network;
-  private final List<NodeId> coordinators;
+  private final SortedMap<NodeId, String> firstCoordinators;
   private final Connectors connectors;
   private final Supervisor.Formation formation;
   private final Loop loop;
@@ -57,36 +60,34 @@ public final class Coordinator {
   private final EpochWitness witness;
   private final Reporter reporter;
   private @Nullable ReplicatedLog log;
+ private @Nullable Register register;
   private ClusterState state = ClusterState.empty();
   private @Nullable Leader leader;
   private long tickedNanos;
 
-  private Coordinator(
-      Platform platform,
-      List<NodeId> coordinators,
+  private Coordinator(Platform platform, SortedMap<NodeId, String> coordinators,
       Connectors connectors,
       Supervisor.Formation formation) {
     this.platform = platform;
     this.network = platform.network();
-    this.coordinators = coordinators;
+    this.firstCoordinators = coordinators;
     this.connectors = connectors;
     this.formation = formation;
     loop = platform.newLoop("coordinator");
     workers = new Workers(platform.clock(), network);
     gateways = new Gateways(platform.clock());
     witness = new EpochWitness(network);
-    reporter = new Reporter(platform, coordinators, workers, gateways);
+    reporter = new Reporter(platform, workers, gateways);
     tickedNanos = platform.clock().nanos();
   }
 
   /**
    * Starts the role, which runs for as long as the node lives.
    *
-   * @param lost the coordinators that the operator has given up on
+   * @param coordinators those that the cluster was created with, or else any way to find it
+ * @param lost the coordinators that the operator has given up on
    */
-  public static void start(
-      Platform platform,
-      List<NodeId> coordinators,
+  public static void start(Platform platform, SortedMap<NodeId, String> coordinators,
       Set<NodeId> lost,
       Connectors connectors,
       Supervisor.Formation formation) {
@@ -95,7 +96,8 @@ public final class Coordinator {
   }
 
   private void open(Set<NodeId> lost) {
-    log = ReplicatedLogs.open(platform, loop, coordinators, new Applier());
+    log = ReplicatedLogs.open(platform, loop, List.copyOf(firstCoordinators.keySet()), new Applier());
+ register = new Register(platform, log, firstCoordinators);
     if (!lost.isEmpty()) {
       log.proceedWithout(lost);
     }
@@ -118,7 +120,9 @@ public final class Coordinator {
     return requireNonNull(log);
   }
 
-  private void step() {
+  private Register register() { return requireNonNull(register); }
+
+ private void step() {
     long gapNanos = platform.clock().nanos() - tickedNanos;
     tickedNanos += gapNanos;
     if (gapNanos > STANDSTILL_NANOS) {
@@ -133,10 +137,22 @@ public final class Coordinator {
   }
 
   private void heartbeat() {
-    ToCoordinator status = new ToCoordinator.CoordinatorStatus(log().waitingFor());
-    coordinators.forEach(node -> network.send(node, Channel.COORDINATOR, status));
-    announce();
-  }
+    List<NodeId> voters = register().voters();
+ if (voters.contains(network.self()) || log().era().number() == 0) {
+ ToCoordinator status = status();
+ (voters.isEmpty() ? firstCoordinators.keySet() : voters).forEach(node -> network.send(node, Channel.COORDINATOR, status));
+ } else {
+ // Workers report to the voters only, so what this node has heard of them is no longer true.
+ workers.forget(_ -> true);
+ }
+ register().publish();
+ announce();
+ }
+
+ private ToCoordinator status() {
+ OptionalLong run = log().readyRun();
+ return new ToCoordinator.CoordinatorStatus(log().waitingFor(), run.isPresent() ? run.getAsLong() : null);
+ }
 
   private void receive(NodeId from, ToCoordinator message) {
     switch (message) {
@@ -156,7 +172,11 @@ public final class Coordinator {
       }
       case ToCoordinator.StorageStatus status -> reporter.accept(from, status);
       case GatewayStatus status -> renew(from, status);
-      case ToCoordinator.CoordinatorStatus status -> reporter.accept(from, status);
+      case ToCoordinator.CoordinatorStatus status -> { reporter.accept(from, status); register().accept(from, status); }
+ case ToCoordinator.Presence presence -> register().accept(from, presence);
+ case ToCoordinator.StandBy(int era) -> {
+ if (era >= log().era().number()) { log().standBy(); network.send(from, Channel.COORDINATOR, status()); }
+ }
       case ToCoordinator.Submit(RequestId id, Command command) -> submit(from, id, command);
       case ToCoordinator.Confirm confirm -> witness.answer(from, confirm);
     }
@@ -187,10 +207,11 @@ public final class Coordinator {
   private void submit(NodeId gateway, RequestId id, Command command) {
     Receipts receipts = state.receiptsOf(gateway, id);
     Outcome outcome = receipts.outcomeOf(id);
-    if (outcome != null) {
-      network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, outcome));
+    if (command instanceof Command.Administer order && !(outcome instanceof Outcome.Failed)) {
+ if (leader != null) { leader.steward().submit(gateway, id, order); }
+ } else if (outcome != null) { network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, outcome));
     } else if (leader != null && command instanceof Command.Report) {
-      Outcome report = new Outcome.Done(Codec.encode(reporter.report(state, leader)));
+      Outcome report = new Outcome.Done(Codec.encode(reporter.report(state, leader, register().voters())));
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, report));
     } else if (leader != null
         && command instanceof Command.Pin
@@ -214,7 +235,7 @@ public final class Coordinator {
   private void announce() {
     workers.setTempo(state.placement().grid().tempo());
     if (log != null && log.isCaughtUp()) {
-      witness.announce(Announcement.of(state));
+      witness.announce(log.era().number(), Announcement.of(state));
     }
   }
 
@@ -260,16 +281,20 @@ public final class Coordinator {
     public void restore(byte[] snapshot) {
       leadershipChanged(false);
       state = ClusterState.restore(snapshot);
+ loop.execute(Coordinator.this::announce);
     }
 
     @Override
+ public void eraMayEnd() { witness.withdraw(); loop.execute(() -> register().publish()); }
+
+ @Override
     public void leadershipChanged(boolean leading) {
       if (leader != null) {
         leader.close();
       }
       leader =
           leading
-              ? new Leader(platform, log(), state, workers, gateways, connectors, formation)
+              ? new Leader(platform, log(), state, workers, gateways, register(), connectors, formation)
               : null;
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import java.util.function.Predicate;
 import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.History;
 import io.tidemark.protocol.ToCoordinator;
@@ -94,7 +95,10 @@ final class Gateways {
         });
   }
 
-  Set<NodeId> known() {
+  /** Ends the leases of silent gateways that will not come back. */
+ void forget(Predicate<NodeId> gone) { leases.keySet().removeIf(gateway -> gone.test(gateway) && !isHeard(gateway)); }
+
+ Set<NodeId> known() {
     return leases.keySet();
   }
 

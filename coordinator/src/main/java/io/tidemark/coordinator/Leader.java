@@ -1,5 +1,7 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.coordinator.membership.Register;
+import io.tidemark.coordinator.membership.Steward;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -61,9 +63,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final ClusterState state;
   private final Workers workers;
   private final Gateways gateways;
-  private final Supervisor supervisor;
-  private final Broadcast broadcast;
-  private final Herald herald;
+  private final Steward steward;
+ private final Supervisor supervisor;
+ private final Broadcast broadcast;
+ private final Herald herald;
   private final SourceWatch watch;
   private final BuildMeter meter;
   private final Pacing pacing = new Pacing();
@@ -87,8 +90,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       ReplicatedLog log,
       ClusterState state,
       Workers workers,
-      Gateways gateways,
-      Connectors connectors,
+      Gateways gateways, Register register, Connectors connectors,
       Supervisor.Formation formation) {
     this.platform = platform;
     this.clock = platform.clock();
@@ -96,7 +98,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     this.state = state;
     this.workers = workers;
     this.gateways = gateways;
-    supervisor = new Supervisor(clock, workers, formation, state.placement());
+    steward = new Steward(platform, log, state, workers, register);
+ supervisor = new Supervisor(clock, workers, steward.departures(), formation, state.placement());
     broadcast = new Broadcast(platform.network(), state, workers);
     herald = new Herald(platform, state, workers, broadcast);
     watch = new SourceWatch(clock, connectors);
@@ -116,7 +119,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     return herald;
   }
 
-  SourceWatch watch() {
+ Steward steward() { return steward; }
+
+ SourceWatch watch() {
     return watch;
   }
 
@@ -147,13 +152,15 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     }
     if (clock.nanos() - checkedNanos >= checkNanos()) {
       checkedNanos = clock.nanos();
-      herald.check();
-      supervise();
+herald.check();
+      steward.check();
+ gateways.forget(steward.departures()::isGone);
+ supervise();
       expirePins();
     }
     if (driver != null && !isPlacing()) {
       driver.step();
-      if (driver.hasWoundDown()) {
+      if (driver.hasWoundDown() && !steward.succession().proceed()) {
         recover(handoverReason);
       }
     }
@@ -219,12 +226,14 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     Placement placement = state.placement();
     Optional<NodeId> failed = driver == null ? Optional.empty() : supervisor.failedNode(placement);
     if (driver == null) {
-      recover("the last one has no driver");
+      if (!steward.succession().proceed()) { recover("the last one has no driver"); }
     } else if (failed.isPresent()) {
       recover(failed.get() + " failed or restarted");
     } else if (driver.overdueNanos() > patience.forMessagesNanos() && breakStall(driver)) {
       patience.ranOut();
-    } else {
+ } else if (!driver.isWindingDown() && steward.urgentHandover().isPresent()) {
+ steward.urgentHandover().ifPresent(this::handOver);
+ } else {
       boolean grow = clock.nanos() - grownNanos > CHECKS_PER_GROWTH * checkNanos();
       grownNanos = grow ? clock.nanos() : grownNanos;
       Placement adjusted = supervisor.adjust(placement, proposed.epoch(), grow);

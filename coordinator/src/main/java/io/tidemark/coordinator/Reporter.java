@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.coordinator.placement.Leavers;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.epochs.SourceWatch;
 import io.tidemark.coordinator.placement.Workers;
@@ -34,7 +35,7 @@ import java.util.stream.LongStream;
 final class Reporter {
   private final Clock clock;
   private final NodeId self;
-  private final List<NodeId> coordinators;
+  
   private final Workers workers;
   private final Gateways gateways;
   private final Map<NodeId, Heard> peers = new HashMap<>();
@@ -43,10 +44,10 @@ final class Reporter {
 
   private record Heard(ToCoordinator.CoordinatorStatus status, long atNanos) {}
 
-  Reporter(Platform platform, List<NodeId> coordinators, Workers workers, Gateways gateways) {
+  Reporter(Platform platform, Workers workers, Gateways gateways) {
     this.clock = platform.clock();
     this.self = platform.network().self();
-    this.coordinators = coordinators;
+    
     this.workers = workers;
     this.gateways = gateways;
   }
@@ -59,13 +60,14 @@ final class Reporter {
     storage.put(worker, status);
   }
 
-  ClusterReport report(ClusterState state, Leader leader) {
+  ClusterReport report(ClusterState state, Leader leader, List<NodeId> coordinators) {
     SortedSet<NodeId> nodes = new TreeSet<>(coordinators);
     nodes.addAll(state.placement().addresses().keySet());
     nodes.addAll(workers.known());
     nodes.addAll(gateways.known());
+ nodes.removeIf(leader.steward().departures()::isGone);
     return new ClusterReport(
-        nodes.stream().map(node -> node(node, state.placement(), leader)).toList(),
+        nodes.stream().map(node -> node(node, state.placement(), leader, coordinators.contains(node))).toList(),
         SourceWatch.sourcesOf(state.history().newestCatalog()).stream()
             .map(source -> source(source, state, leader.watch()))
             .toList(),
@@ -124,9 +126,9 @@ final class Reporter {
     return rows;
   }
 
-  private NodeReport node(NodeId node, Placement placement, Leader leader) {
+  private NodeReport node(NodeId node, Placement placement, Leader leader, boolean coordinates) {
     List<Role> roles = new ArrayList<>();
-    if (coordinators.contains(node)) {
+    if (coordinates) {
       roles.add(Role.COORDINATOR);
     }
     if (workers.known().contains(node) || placement.addresses().containsKey(node)) {
@@ -135,7 +137,8 @@ final class Reporter {
     if (gateways.known().contains(node)) {
       roles.add(Role.GATEWAY);
     }
-    Heard peer = peers.get(node);
+    Heard peer = coordinates ? peers.get(node) : null;
+ Leavers leavers = leader.steward().departures();
     boolean peerHeard = peer != null && clock.nanos() - peer.atNanos < Workers.SILENCE.toNanos();
     int led =
         (int) placement.shards().stream().filter(shard -> shard.leader().equals(node)).count();
@@ -149,7 +152,9 @@ final class Reporter {
     String detail = null;
     if (!peerHeard && !workers.isHeard(node) && !gateways.isHeard(node)) {
       state = "down";
-    } else if (workers.isHeard(node) && !workers.isUp(node)) {
+    } else if (leavers.isStopping(node)) { state = "stopping";
+ } else if (leavers.isDeparting(node)) { state = inSync + missing > 0 ? "draining" : "drained";
+ } else if (workers.isHeard(node) && !workers.isUp(node)) {
       state = "faulty";
       detail = workers.status(node).fault();
     } else if (peer != null && !peer.status.waitingFor().isEmpty()) {

@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -63,6 +64,7 @@ public final class Gateway implements AutoCloseable {
   private final ExecutorService background;
   private final Subscriptions subscriptions;
   private final ChannelFuture listening;
+ private final Registry registry = new Registry();
 
   private Gateway(
       Cluster cluster,
@@ -132,7 +134,7 @@ public final class Gateway implements AutoCloseable {
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(
                     LEAST_READ_BYTES, LEAST_READ_BYTES, MOST_READ_BYTES))
-            .childHandler(new Acceptor(services, security))
+            .childHandler(new Acceptor(services, registry, security))
             .bind(address)
             .awaitUninterruptibly();
   }
@@ -167,7 +169,14 @@ public final class Gateway implements AutoCloseable {
     return (InetSocketAddress) listening.channel().localAddress();
   }
 
-  /** Closes all connections, which rolls back their transactions. */
+  /** Takes no more connections, and gives statements and transactions a while to end by themselves. */
+ public void retire(Duration patience) throws InterruptedException {
+ listening.channel().close().awaitUninterruptibly();
+ long start = System.nanoTime();
+ do { registry.retireAll(); Thread.sleep(50); } while (!registry.isEmpty() && System.nanoTime() - start < patience.toNanos());
+ }
+
+ /** Closes all connections, which rolls back their transactions. */
   @Override
   public void close() {
     loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
@@ -178,11 +187,11 @@ public final class Gateway implements AutoCloseable {
   private static final class Acceptor extends ChannelInitializer<Channel> {
     private final Map<Executor, Services> servicesByLoop;
     private final @Nullable Security security;
-    private final Registry registry = new Registry();
+    private final Registry registry;
 
-    Acceptor(Map<Executor, Services> servicesByLoop, @Nullable Security security) {
+ Acceptor(Map<Executor, Services> servicesByLoop, Registry registry, @Nullable Security security) {
       this.security = security;
-      this.servicesByLoop = servicesByLoop;
+      this.servicesByLoop = servicesByLoop; this.registry = registry;
     }
 
     @Override

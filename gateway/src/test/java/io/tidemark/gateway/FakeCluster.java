@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.types.NodeId;
 import io.tidemark.client.Cluster;
 import io.tidemark.client.Pressure;
 import io.tidemark.client.Snapshot;
@@ -91,6 +92,9 @@ final class FakeCluster implements Cluster {
   }
 
   @Override
+ public CompletableFuture<Boolean> administer(String verb, List<NodeId> nodes) { throw new UnsupportedOperationException(); }
+
+ @Override
   public CompletableFuture<Boolean> release(long number) {
     return CompletableFuture.supplyAsync(() -> pins.remove(number) != null);
   }

@@ -1,5 +1,7 @@
 package io.tidemark.protocol;
 
+import java.util.List;
+import io.tidemark.types.NodeId;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.Statement;
 
@@ -24,6 +26,9 @@ public sealed interface Command {
   /** Looks a pinned epoch up. The result is a {@link ToGateway.Update} with its catalog. */
   record FindPinned(long epoch) implements Command {}
 
-  /** Asks the leader for the {@link ClusterReport}. This alone is not logged. */
+  /** Changes which nodes the cluster uses. The result comes once that has been carried out. */
+ record Administer(NodeVerb verb, List<NodeId> nodes) implements Command {}
+
+ /** Asks the leader for the {@link ClusterReport}. This alone is not logged. */
   record Report() implements Command {}
 }

@@ -10,7 +10,9 @@ public enum Channel {
   WORKER,
   /** Replies and notices to the gateway role. */
   GATEWAY,
-  /** Rows and deltas between workers. */
+  /** From coordinators to a node as a whole. */
+ MEMBERSHIP,
+ /** Rows and deltas between workers. */
   DATA,
   /** Rebuilding a copy. */
   COPY,

@@ -1,5 +1,7 @@
 package io.tidemark.simulation;
 
+import io.tidemark.types.NodeId;
+import io.tidemark.protocol.NodeVerb;
 import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.fakes.SimulatedNetwork;
 import io.tidemark.fakes.SimulatedNode;
@@ -22,10 +24,12 @@ final class Nemesis {
   private final Simulation simulation;
   private final RandomGenerator random;
   private final Bank bank;
+ private final SimulatedCluster cluster;
   private final SimulatedNode unlucky;
   private final List<SimulatedDisk.Image> oldDisks = new ArrayList<>();
   private final List<String> history = new ArrayList<>();
   private boolean stopped;
+ private int changesDone;
   private Duration diskFullUntil = Duration.ZERO;
 
   private enum Fault {
@@ -40,18 +44,17 @@ final class Nemesis {
     REORDERING,
     SLOW_NODE,
     CLOCK_JUMP,
-    LOG_DOWN,
-    WIPED_DISK,
+    LOG_DOWN, STOP, DRAIN, REMOVE, CHANGE_COORDINATORS, WIPED_DISK,
     OLD_DISK,
     DAMAGED_DISK,
     FULL_DISK,
     FAILING_FSYNC
   }
 
-  Nemesis(Simulation simulation, Bank bank) {
+  Nemesis(Simulation simulation, SimulatedCluster cluster, Bank bank) {
     this.simulation = simulation;
     this.random = simulation.random();
-    this.bank = bank;
+    this.bank = bank; this.cluster = cluster;
     this.unlucky = anyNode();
   }
 
@@ -60,7 +63,10 @@ final class Nemesis {
     return history;
   }
 
-  boolean wasDiskFullLately() {
+  /** Returns how many commands on nodes were carried out, not counting those that undo others. */
+ int changesDone() { return changesDone; }
+
+ boolean wasDiskFullLately() {
     return simulation.now().compareTo(diskFullUntil) < 0;
   }
 
@@ -116,7 +122,17 @@ final class Nemesis {
         bank.logs.get("cheques").setReachable(false);
         undo = () -> bank.logs.get("cheques").setReachable(true);
       }
-      case WIPED_DISK -> swapDisk(SimulatedDisk::wipe);
+      case STOP -> ifRunning(victim, cluster::stop);
+ case DRAIN, REMOVE -> {
+ administer(fault == Fault.DRAIN ? NodeVerb.DRAIN_NODES : NodeVerb.REMOVE_NODES, List.of(victim.id()));
+ simulation.schedule(length.multipliedBy(3), () -> administer(NodeVerb.ADD_NODES, List.of(victim.id())));
+ }
+ case CHANGE_COORDINATORS -> {
+ List<NodeId> nodes = new ArrayList<>(simulation.nodes().stream().map(SimulatedNode::id).toList());
+ Collections.shuffle(nodes, random);
+ administer(NodeVerb.SET_COORDINATORS, nodes.subList(0, nodes.size() >= 5 && random.nextBoolean() ? 5 : 3));
+ }
+ case WIPED_DISK -> swapDisk(SimulatedDisk::wipe);
       case OLD_DISK ->
           swapDisk(disk -> disk.restore(oldDisks.get(random.nextInt(oldDisks.size()))));
       case DAMAGED_DISK -> swapDisk(disk -> disk.flipRandomByte(_ -> true));
@@ -131,7 +147,15 @@ final class Nemesis {
     simulation.schedule(length, undo);
   }
 
-  private void disturbNetwork(Fault fault, SimulatedNode node) {
+  /** The command may be refused, overruled or lost. */
+ private void administer(NodeVerb verb, List<NodeId> nodes) {
+ Session session = cluster.anySession();
+ if (session != null) {
+ var _ = session.cluster().administer(verb.name(), List.copyOf(nodes)).thenRun(() -> changesDone += verb == NodeVerb.ADD_NODES ? 0 : 1);
+ }
+ }
+
+ private void disturbNetwork(Fault fault, SimulatedNode node) {
     SimulatedNetwork network = simulation.network();
     switch (fault) {
       case ISOLATE ->

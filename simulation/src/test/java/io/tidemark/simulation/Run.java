@@ -1,5 +1,7 @@
 package io.tidemark.simulation;
 
+import io.tidemark.types.NodeId;
+import io.tidemark.protocol.NodeVerb;
 import io.tidemark.client.Snapshot;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
@@ -30,14 +32,14 @@ final class Run {
   record Summary(
       int epochsChecked,
       int writesConfirmed,
-      int versionsServed,
+      int versionsServed, int nodeChanges,
       List<String> faults,
       Duration took) {}
 
   private Run(long seed, SimulatedCluster.Shape shape) {
     simulation = new Simulation(seed);
     cluster = new SimulatedCluster(simulation, shape, bank.logs);
-    nemesis = new Nemesis(simulation, bank);
+    nemesis = new Nemesis(simulation, cluster, bank);
     clients = new Clients(simulation, cluster, bank, referee, nemesis::wasDiskFullLately);
     simulation.afterEveryStep(referee::rule);
     if (LoggerFactory.getLogger(Run.class).isInfoEnabled()) {
@@ -79,6 +81,7 @@ final class Run {
     nemesis.heal();
     simulation.runFor(Duration.ofSeconds(7));
     clients.stop();
+ putAllNodesBack();
     bank.logs.forEach((source, log) ->
         IntStream.range(0, log.ends().length)
             .forEach(partition ->
@@ -114,12 +117,19 @@ final class Run {
     return new Summary(
         referee.epochsChecked(),
         referee.notesConfirmed(),
-        referee.versions.servedCount(),
+        referee.versions.servedCount(), nemesis.changesDone(),
         nemesis.history(),
         simulation.now());
   }
 
-  private Session session() {
+  private void putAllNodesBack() {
+ List<NodeId> all = simulation.nodes().stream().map(SimulatedNode::id).toList();
+ simulation.await("nodes that are stopping", RECOVERS_WITHIN, cluster::allRun);
+ await("all nodes to be in service", session().cluster().administer(NodeVerb.ADD_NODES.name(), all));
+ simulation.await("nodes that were removed", RECOVERS_WITHIN, cluster::allRun);
+ }
+
+ private Session session() {
     return cluster.anySession();
   }
 

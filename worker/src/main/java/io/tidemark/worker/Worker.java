@@ -1,5 +1,6 @@
 package io.tidemark.worker;
 
+import io.tidemark.protocol.Roster;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -87,7 +88,7 @@ public final class Worker {
    * @param address where other nodes reach it
    */
   public record Settings(
-      List<NodeId> coordinators,
+      Supplier<Roster> roster,
       String address,
       String machine,
       String zone,
@@ -103,9 +104,8 @@ public final class Worker {
     control = platform.newLoop("worker");
     copyLoop = platform.newLoop("copy");
     Utilisation utilisation = new Utilisation(platform.clock());
-    uplink = new Uplink(platform, control, settings::coordinators);
-    reports =
-        new StatusReports(platform.clock(), control, uplink, settings, utilisation, this::standing);
+ uplink = new Uplink(platform, control, () -> settings.roster().get().coordinators());
+ reports = new StatusReports(platform.clock(), control, uplink, settings, utilisation, this::standing);
     lanes =
         IntStream.range(0, settings.lanes())
             .mapToObj(i ->

@@ -27,7 +27,8 @@ final class Rehoming {
 
   private final Clock clock;
   private final Workers workers;
-  private final Balance balance;
+  private final Leavers leavers;
+ private final Balance balance;
   private final Map<NodeId, Long> downSinceNanos = new HashMap<>();
   private SortedMap<NodeId, Homes.Site> sites = new TreeMap<>();
   private final Set<NodeId> known = new HashSet<>();
@@ -36,10 +37,11 @@ final class Rehoming {
   /** Homes that are right for the sites. */
   private List<List<NodeId>> settled = List.of();
 
-  Rehoming(Clock clock, Workers workers, Balance balance) {
+  Rehoming(Clock clock, Workers workers, Leavers leavers, Balance balance) {
     this.clock = clock;
     this.workers = workers;
-    this.balance = balance;
+    this.leavers = leavers;
+ this.balance = balance;
     this.joinedNanos = clock.nanos();
   }
 
@@ -54,11 +56,11 @@ final class Rehoming {
     boolean awaited = false;
     for (NodeId node : copies.homeNodes()) {
       awaited |=
-          !workers.isUp(node)
+          !workers.isUp(node) && !leavers.isDeparting(node)
               && clock.nanos() - downSinceNanos.computeIfAbsent(node, _ -> clock.nanos())
                   < patienceNanos;
     }
-    List<NodeId> usable = workers.up();
+    List<NodeId> usable = usable(placement);
     observe(usable);
     boolean nowhereElse =
         usable.size() < ShardPlacement.COPIES
@@ -78,7 +80,14 @@ final class Rehoming {
     return settled;
   }
 
-  private void observe(List<NodeId> usable) {
+  /** Leaves out the workers that are to go, unless failures have left too few others. */
+ private List<NodeId> usable(Placement placement) {
+ List<NodeId> up = workers.up();
+ List<NodeId> staying = up.stream().filter(node -> !leavers.isDeparting(node)).toList();
+ return staying.size() >= placement.shards().getFirst().homes().size() ? staying : up.stream().filter(node -> !leavers.isRemoved(node) || placement.addresses().containsKey(node)).toList();
+ }
+
+ private void observe(List<NodeId> usable) {
     SortedMap<NodeId, Homes.Site> now = new TreeMap<>();
     for (NodeId node : usable) {
       WorkerStatus status = workers.status(node);

@@ -45,6 +45,7 @@ public final class Supervisor {
   private final Clock clock;
   private final Workers workers;
   private final Formation formation;
+ private final Leavers leavers;
   private final Probation probation;
   private final Balance balance;
   private final Rehoming rehoming;
@@ -62,13 +63,13 @@ public final class Supervisor {
    */
   public record Formation(int shards, int workers, int groupedFrom) {}
 
-  public Supervisor(Clock clock, Workers workers, Formation formation, Placement placement) {
+  public Supervisor(Clock clock, Workers workers, Leavers leavers, Formation formation, Placement placement) {
     this.clock = clock;
     this.workers = workers;
-    this.formation = formation;
+    this.formation = formation; this.leavers = leavers;
     this.probation = new Probation(clock);
     this.balance = new Balance(workers, placement);
-    this.rehoming = new Rehoming(clock, workers, balance);
+    this.rehoming = new Rehoming(clock, workers, leavers, balance);
     this.startedNanos = clock.nanos();
   }
 
@@ -336,7 +337,7 @@ public final class Supervisor {
         .forEach(catchingUp::add);
     List<List<NodeId>> candidates = new ArrayList<>();
     for (ShardPlacement shard : shards) {
-      List<NodeId> fit = prefer(shard.inSync(), node -> !isOnProbation(node));
+      List<NodeId> fit = prefer(prefer(shard.inSync(), node -> !leavers.isStopping(node)), node -> !isOnProbation(node));
       candidates.add(
           prefer(prefer(fit, node -> !catchingUp.contains(node)), shard.homes()::contains));
     }
@@ -366,11 +367,14 @@ public final class Supervisor {
   private SortedMap<NodeId, String> addresses(Placement old) {
     SortedMap<NodeId, String> addresses = new TreeMap<>(old.addresses());
     workers.up().forEach(node -> addresses.put(node, workers.status(node).address()));
-    return addresses;
+    CopyIndex copies = index(old);
+ addresses.keySet().removeIf(node -> leavers.isRemoved(node) && !copies.homeNodes().contains(node) && !copies.inSync().containsKey(node));
+ return addresses;
   }
 
-  private boolean isOnProbation(NodeId node) {
-    return workers.isUp(node) && probation.applies(node, incarnation(node));
+  /** A node that is about to stop is relied on as little as one that has held commits back. */
+ private boolean isOnProbation(NodeId node) {
+    return workers.isUp(node) && (leavers.isStopping(node) || probation.applies(node, incarnation(node)));
   }
 
   private long incarnation(NodeId node) {

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.placement;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.Placement;
@@ -88,7 +89,9 @@ public final class Workers {
             last.lenientUntilNanos));
   }
 
-  public Set<NodeId> known() {
+  public void forget(Predicate<NodeId> gone) { known.removeIf(gone); heard.keySet().retainAll(known); }
+
+ public Set<NodeId> known() {
     return known;
   }
 

@@ -39,12 +39,13 @@ public final class ClusterState {
   private final SortedMap<NodeId, SortedMap<Long, Receipts>> receipts;
   private Placements placements;
   private long placementAuthor;
+ private Membership membership;
 
   /** A snapshot of the log. */
   record Image(
       int formatVersion,
       History.Image history,
-      LogRecord.Place placed,
+      LogRecord.Place placed, Membership membership,
       SortedMap<RelationId, String> stoppedSources,
       SortedMap<RelationId, LogRecord.Submitted> builds,
       SortedMap<NodeId, SortedMap<Long, Receipts>> receipts) {}
@@ -61,7 +62,8 @@ public final class ClusterState {
     history = new History(image.history());
     placements = new Placements(image.placed().change());
     placementAuthor = image.placed().author();
-    stoppedSources = image.stoppedSources();
+    membership = image.membership();
+ stoppedSources = image.stoppedSources();
     builds = image.builds();
     receipts = image.receipts();
   }
@@ -71,7 +73,7 @@ public final class ClusterState {
         new Image(
             FORMAT_VERSION,
             History.Image.EMPTY,
-            new LogRecord.Place(PlacementChange.between(Placement.NONE, Placement.NONE), 0),
+            new LogRecord.Place(PlacementChange.between(Placement.NONE, Placement.NONE), 0), Membership.UNCHANGED,
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>()));
@@ -86,7 +88,7 @@ public final class ClusterState {
         new Image(
             FORMAT_VERSION,
             history.image(),
-            new LogRecord.Place(placements.whole(), placementAuthor),
+            new LogRecord.Place(placements.whole(), placementAuthor), membership,
             stoppedSources,
             builds,
             receipts));
@@ -100,7 +102,9 @@ public final class ClusterState {
     return placements.latest();
   }
 
-  public Placements placements() {
+  public Membership membership() { return membership; }
+
+ public Placements placements() {
     return placements;
   }
 
@@ -136,7 +140,13 @@ public final class ClusterState {
           failDroppedBuilds(replies);
         }
       }
-      case LogRecord.FinishBuild finish -> finishBuild(finish, replies);
+      case LogRecord.Administered(NodeId gateway, RequestId id, var change, Outcome outcome) -> {
+ if (receiptsOf(gateway, id).isNew(id)) {
+ membership = change == null ? membership : membership.with(change);
+ replies.add(settle(gateway, id, outcome));
+ }
+ }
+ case LogRecord.FinishBuild finish -> finishBuild(finish, replies);
       case LogRecord.StopSource stop -> stoppedSources.putIfAbsent(stop.source(), stop.reason());
       case LogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
     }
@@ -176,7 +186,7 @@ public final class ClusterState {
           CommittedEpoch found = history.pinned(epoch);
           yield done(new ToGateway.Update(found, List.of(), history.catalogOf(found), List.of()));
         }
-        case Command.Report _ -> throw new InvariantViolation("a report was logged");
+        case Command.Report _, Command.Administer _ -> throw new InvariantViolation(request.command() + " was logged as it came");
       };
     } catch (SqlException e) {
       return Outcome.Failed.of(e);

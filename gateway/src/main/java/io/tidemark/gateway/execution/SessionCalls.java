@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.types.NodeId;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Cluster;
@@ -77,7 +78,8 @@ final class SessionCalls {
       case WAIT_FOR_OFFSET ->
           Pending.afterCancellable(waitForOffset(arguments), _ -> withResult.apply(true));
       case CURRENT_SETTING -> withResult.apply(setting(Setting.named(text(arguments[0]))));
-      case CURRENT_USER -> withResult.apply(session.user());
+      case ADD_NODES, DRAIN_NODES, REMOVE_NODES, REPLACE_NODE, SET_COORDINATORS -> Pending.after(administer(call.kind(), arguments), withResult::apply);
+ case CURRENT_USER -> withResult.apply(session.user());
       case SET_CONFIG -> {
         String name = text(arguments[0]);
         Executions.set(
@@ -94,7 +96,17 @@ final class SessionCalls {
     return cluster.pin(planning.snapshot());
   }
 
-  /** Neither keeps nor holds an epoch: the point of waiting is to read a later one. */
+  /** Each argument names nodes, separated by commas. The wait can be long, so it holds no epoch. */
+ private CompletableFuture<Boolean> administer(SessionCall.Kind verb, Vector[] arguments) {
+ if (session.inBlock()) {
+ throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION, "nodes cannot be changed inside a transaction block");
+ }
+ List<NodeId> nodes = Arrays.stream(arguments).flatMap(argument -> Arrays.stream(text(argument).split(","))).map(String::strip).filter(name -> !name.isEmpty()).map(NodeId::new).toList();
+ planning.close();
+ return cluster.administer(verb.name(), nodes);
+ }
+
+ /** Neither keeps nor holds an epoch: the point of waiting is to read a later one. */
   private CompletableFuture<Void> waitForOffset(Vector[] arguments) {
     if (session.transaction().snapshot() != null) {
       throw new SqlException(

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.types.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -51,6 +52,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private boolean driving;
   private boolean driveAgain;
   private boolean closing;
+ private boolean retiring;
   private long outputBytes;
 
   public Connection(
@@ -121,7 +123,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         });
   }
 
-  private void drive() {
+  void retire() { channel.eventLoop().execute(() -> { retiring = true; drive(); }); }
+
+ private void drive() {
     // A write can make room, and so come back here, while a turn is under way.
     driveAgain = true;
     if (driving) {
@@ -152,7 +156,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       conversation.advance();
       if (conversation.isTerminated()) {
         close();
-      }
+      } else if (retiring && conversation.isAtRest()) { refuse(new SqlException(SqlState.ADMIN_SHUTDOWN, "this gateway is stopping; connect to another")); }
     }
     out.flushIfWanted();
     in.releaseIfEmpty();

@@ -30,7 +30,12 @@ public final class Registry {
     byKey.remove(key);
   }
 
-  /** Cancels a session's statement, from any thread, and then runs {@code afterwards}. */
+  /** Ends each session as soon as it is between statements and transactions. */
+ public void retireAll() { byKey.values().forEach(Connection::retire); }
+
+ public boolean isEmpty() { return byKey.isEmpty(); }
+
+ /** Cancels a session's statement, from any thread, and then runs {@code afterwards}. */
   void cancel(long key, Runnable afterwards) {
     Connection connection = byKey.get(key);
     if (connection == null) {

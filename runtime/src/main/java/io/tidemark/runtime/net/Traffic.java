@@ -28,7 +28,7 @@ enum Traffic {
 
   static Traffic of(Channel channel) {
     return switch (channel) {
-      case RAFT, COORDINATOR, WORKER, GATEWAY -> CONTROL;
+      case RAFT, COORDINATOR, WORKER, GATEWAY, MEMBERSHIP -> CONTROL;
       case REQUEST, RESPONSE -> QUERY;
       case DATA, COPY -> BULK;
     };

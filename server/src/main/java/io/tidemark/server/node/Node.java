@@ -1,5 +1,6 @@
 package io.tidemark.server.node;
 
+import java.time.Duration;
 import io.tidemark.connectors.StandardConnectors;
 import io.tidemark.consensus.ReplicatedLogs;
 import io.tidemark.gateway.Gateway;
@@ -11,11 +12,15 @@ import java.util.Optional;
 
 /** One node in this process, on real sockets and disks. */
 public final class Node implements AutoCloseable {
-  private final SystemPlatform platform;
+  /** How long a stopping gateway waits for statements and transactions to end. */
+ private static final Duration SESSION_GRACE = Duration.ofSeconds(4);
+
+ private final SystemPlatform platform;
+ private final Attendance attendance;
   private final Optional<Gateway> gateway;
 
-  private Node(SystemPlatform platform, Optional<Gateway> gateway) {
-    this.platform = platform;
+  private Node(SystemPlatform platform, Attendance attendance, Optional<Gateway> gateway) {
+    this.platform = platform; this.attendance = attendance;
     this.gateway = gateway;
   }
 
@@ -30,9 +35,10 @@ public final class Node implements AutoCloseable {
   public static Node start(NodeConfig config) {
     SystemPlatform platform = platform(config);
     try {
-      return new Node(
-          platform,
-          Roles.start(config, platform, new StandardConnectors(platform))
+      Attendance attendance = new Attendance(platform, config);
+ return new Node(
+          platform, attendance,
+          Roles.start(config, platform, new StandardConnectors(platform), attendance)
               .map(cluster ->
                   Gateway.start(
                       cluster,
@@ -46,7 +52,19 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** Stops the node. Nothing needs saving first: all that was confirmed is on disk. */
+  /** Returns when an operator has removed the node from its cluster. */
+ public void awaitRemoval() { attendance.removed().join(); }
+
+ /** Hands the node's duties over and lets its sessions end, and then stops it. */
+ public void retire() {
+ attendance.leave().join();
+ try {
+ if (gateway.isPresent()) { gateway.get().retire(SESSION_GRACE); }
+ } catch (InterruptedException e) { Thread.currentThread().interrupt(); }
+ close();
+ }
+
+ /** Stops the node. Nothing needs saving first: all that was confirmed is on disk. */
   @Override
   public void close() {
     gateway.ifPresent(Gateway::close);

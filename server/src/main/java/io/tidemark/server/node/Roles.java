@@ -25,25 +25,16 @@ public final class Roles {
 
   /** Starts the roles, and returns the connection to the cluster if the node is a gateway. */
   public static Optional<Cluster> start(
-      NodeConfig config, Platform platform, Connectors connectors) {
-    List<NodeId> coordinators = List.copyOf(config.coordinators().keySet());
-    config.coordinators().forEach(platform.network()::introduce);
-    if (config.roles().contains(Role.COORDINATOR)) {
-      Coordinator.start(
-          platform,
-          coordinators,
-          config.lostCoordinators(),
-          connectors,
-          new Supervisor.Formation(config.shards(), config.workers(), config.groupedFrom()));
-    }
-    LocalShards localShards = LocalShards.NONE;
+      NodeConfig config, Platform platform, Connectors connectors, Attendance attendance) {
+ attendance.start(() -> Coordinator.start(platform, config.coordinators(), config.lostCoordinators(), connectors,
+   new Supervisor.Formation(config.shards(), config.workers(), config.groupedFrom())));
+ LocalShards localShards = LocalShards.NONE;
     if (config.roles().contains(Role.WORKER)) {
       long memory = config.memoryBytes();
       long jvmBytes = Runtime.getRuntime().maxMemory() + JVM_BYTES + memory / MEMORY_PER_JVM_BYTE;
       long storeBytes = Math.max(memory / 8, memory - jvmBytes);
       Worker.Settings settings =
-          new Worker.Settings(
-              coordinators,
+          new Worker.Settings(attendance::roster,
               config.advertise(),
               config.machine(),
               config.zone(),
@@ -52,7 +43,7 @@ public final class Roles {
       localShards = Worker.start(platform, settings, connectors)::snapshotInMemory;
     }
     return config.roles().contains(Role.GATEWAY)
-        ? Optional.of(ClusterClient.start(platform, coordinators, localShards))
+        ? Optional.of(ClusterClient.start(platform, attendance::roster, localShards))
         : Optional.empty();
   }
 }

@@ -1,0 +1,97 @@
+package io.tidemark.coordinator.membership;
+
+import io.tidemark.protocol.ToNode;
+import io.tidemark.runtime.Channel;
+import io.tidemark.coordinator.state.ClusterState;
+import java.util.HashSet;
+import io.tidemark.coordinator.placement.Leavers;
+import java.util.List;
+import io.tidemark.runtime.Network;
+import io.tidemark.types.NodeId;
+import java.util.Set;
+import io.tidemark.protocol.ShardPlacement;
+import io.tidemark.protocol.ToNode;import java.util.function.LongFunction;
+
+import io.tidemark.protocol.ToCoordinator.Presence;
+
+/** Tells the nodes that are stopping, or were removed, when the cluster can do without them. */
+public final class Departures implements Leavers {
+  private final Network network;
+  private final ClusterState state;
+  private final Register register;
+  private final Succession succession;
+
+  public Departures(Network network, ClusterState state, Register register, Succession succession) {
+    this.network = network;
+    this.state = state;
+    this.register = register;
+    this.succession = succession;
+  }
+
+  @Override
+  public boolean isStopping(NodeId node) {
+    return register.isStopping(node);
+  }
+
+  @Override
+  public boolean isDeparting(NodeId node) {
+    return state.membership().isDeparting(node);
+  }
+
+  @Override
+  public boolean isRemoved(NodeId node) {
+    return state.membership().isRemoved(node);
+  }
+
+  /** Returns whether a node was removed, and has no part in the cluster any more. */
+  public boolean isGone(NodeId node) {
+    return isRemoved(node)
+        && !state.placement().addresses().containsKey(node)
+        && !register.voters().contains(node);
+  }
+
+  /** Returns whether a node that is stopping leads a shard that another could. */
+  public boolean wantsHandover() {
+    return !register.stopping().isEmpty()
+        && state.placement().shards().stream().anyMatch(shard -> isStopping(shard.leader()) && staying(shard) > 0);
+  }
+
+  public void answer() {
+    List<NodeId> stopping = register.stopping();
+    Set<NodeId> needed = stopping.isEmpty() ? Set.of() : needed();
+    stopping.forEach(node -> tell(node, run -> new ToNode.Leave(run, !needed.contains(node))));
+    for (NodeId node : state.membership().departures().keySet()) {
+      if (isGone(node) && !isStopping(node)) {
+        tell(node, ToNode.Removed::new);
+      }
+    }
+  }
+
+  /** Returns the nodes with a duty that is about to go to another. The rest need not wait. */
+  private Set<NodeId> needed() {
+    Set<NodeId> needed = new HashSet<>();
+    for (ShardPlacement shard : state.placement().shards()) {
+      long staying = staying(shard);
+      if (staying >= state.placement().minCopies()) {
+        needed.addAll(shard.inSync());
+      } else if (staying > 0) {
+        needed.add(shard.leader());
+      }
+    }
+    if (!succession.heirs().isEmpty()) {
+      needed.add(network.self());
+    }
+    return needed;
+  }
+
+  private long staying(ShardPlacement shard) {
+    return shard.inSync().stream().filter(node -> !isStopping(node)).count();
+  }
+
+  private void tell(NodeId node, LongFunction<ToNode> message) {
+    Presence presence = register.presence(node);
+    if (presence != null) {
+      network.send(node, Channel.MEMBERSHIP, message.apply(presence.run()));
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.tidemark.coordinator.membership;
+
+import io.tidemark.runtime.Channel;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.Network;
+import io.tidemark.types.NodeId;
+import java.util.Optional;
+import io.tidemark.runtime.Platform;
+import io.tidemark.protocol.Receipts;
+import io.tidemark.consensus.ReplicatedLog;
+import io.tidemark.protocol.RequestId;
+import io.tidemark.protocol.ToGateway;
+import io.tidemark.coordinator.placement.Workers;
+import io.tidemark.protocol.Command;
+
+/** The leader's care of the nodes that come and go. */
+public final class Steward {
+  private final Network network;
+  private final ReplicatedLog log;
+  private final ClusterState state;
+  private final Succession succession;
+  private final Departures departures;
+  private final Administration administration;
+
+  public Steward(Platform platform, ReplicatedLog log, ClusterState state, Workers workers, Register register) {
+    this.network = platform.network();
+    this.log = log;
+    this.state = state;
+    succession = new Succession(platform, log, state, register);
+    departures = new Departures(network, state, register, succession);
+    administration = new Administration(state, register, workers, departures);
+  }
+
+  public Succession succession() {
+    return succession;
+  }
+
+  public Departures departures() {
+    return departures;
+  }
+
+  /** Does whatever is due. */
+  public void check() {
+    succession.prepare();
+    departures.answer();
+  }
+
+  /** Returns why the generation should end at its next barrier, if somebody waits for that. */
+  public Optional<String> urgentHandover() {
+    if (succession.isDue()) {
+      return Optional.of("the log was to pass to another coordinator");
+    }
+    return departures.wantsHandover() ? Optional.of("a worker is stopping") : Optional.empty();
+  }
+
+  /** Takes a command, which its gateway repeats until it hears that it has been carried out. */
+  public void submit(NodeId gateway, RequestId id, Command.Administer command) {
+    Receipts receipts = state.receiptsOf(gateway, id);
+    if (receipts.isNew(id)) {
+      log.append(Codec.encode(administration.decide(gateway, id, command)));
+    } else if (receipts.outcomeOf(id) != null) {
+      network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, administration.progress(command)));
+    }
+  }
+}
