@@ -1,5 +1,6 @@
 package io.tidemark.bench;
 
+import io.tidemark.bench.elastic.ElasticCommand;
 import io.tidemark.bench.backoffice.BackofficeCommand;
 import io.tidemark.bench.dashboards.DashboardsCommand;
 import io.tidemark.bench.failover.FailoverCommand;
@@ -21,7 +22,7 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       MarrowgateCommand.class,
-      FailoverCommand.class,
+      FailoverCommand.class, ElasticCommand.class,
       OverloadCommand.class,
       LargeStateCommand.class,
       QueriesCommand.class,

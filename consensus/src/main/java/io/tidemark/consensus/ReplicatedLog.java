@@ -73,7 +73,7 @@ public interface ReplicatedLog {
  /** Returns the latest era that this node knows to have begun, or {@link Era#NONE}. */
  Era era();
 
- /** Prepares the disk of a node that is no voter to become one. */
+ /** Prepares the disk to become a voter's. Call it only on a leader's word that this node is none. */
  void standBy();
 
  /** Returns this process's run, if it could take a seat in the next era now. */

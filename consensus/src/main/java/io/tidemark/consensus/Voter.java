@@ -124,6 +124,12 @@ final class Voter implements ReplicatedLog {
 
   @Override
   public void standBy() {
+ if (store == null && era().number() == 0 && isVoter()) {
+ // With no log of its own it took itself for one of the first voters, and was wrong.
+ voters.leave();
+ voters = new Voters(Era.NONE, network, run);
+ admission = null;
+ }
     if (!isVoter() && store == null) {
       keep(0, History.EMPTY);
     }

@@ -117,7 +117,7 @@ final class TestCluster {
  void changeVoters(List<SimulatedNode> next) {
  SortedMap<NodeId, Era.Seat> seats = new TreeMap<>();
  next.stream().filter(SimulatedNode::isRunning).forEach(node -> {
-   log(node).standBy();
+   if (!(era.number() < 2 ? voters : era.voters()).contains(node.id())) { log(node).standBy(); }
    log(node).readyRun().ifPresent(run -> seats.put(node.id(), new Era.Seat(node + ":1", run)));
  });
  if (seats.size() == next.size()) {

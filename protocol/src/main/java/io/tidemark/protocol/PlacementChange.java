@@ -30,7 +30,7 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
    * @param lineage null if it follows from the earlier one and the base
    * @param grid null if it is the same
    */
-  record Difference(
+  public record Difference(
       long generation,
       Stamp base,
       @Nullable Lineage lineage,

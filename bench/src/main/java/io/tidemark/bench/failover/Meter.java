@@ -19,7 +19,7 @@ public final class Meter {
   /** The last epoch that brought events. One that commits none does not end a stall. */
   private @Nullable Sighting progress;
 
-  synchronized void add(Gateway gateway, long latencyNanos, @Nullable String error) {
+  public synchronized void add(Gateway gateway, long latencyNanos, @Nullable String error) {
     if (error == null) {
       waitNanos = Math.max(waitNanos, latencyNanos);
     } else {
@@ -53,7 +53,7 @@ public final class Meter {
   }
 
   /** Returns the failures since the last second was taken. */
-  synchronized SortedMap<String, Long> lateFailures() {
+  public synchronized SortedMap<String, Long> lateFailures() {
     return new TreeMap<>(failures);
   }
 

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * which are copied once on each side, on the channel's own threads.
  */
 public final class NettyNetwork implements Network, AutoCloseable {
-  private final String clusterId;
+  private final String protocol;
+ private final String clusterId;
   private final NodeId self;
   private final Address advertised;
   private final Sockets sockets;
@@ -31,14 +32,16 @@ public final class NettyNetwork implements Network, AutoCloseable {
   /**
    * Starts listening.
    *
-   * @param advertised where others reach this node; port 0 stands for the one that it listens on
+   * @param protocol the version that a peer must have too
+ * @param advertised where others reach this node; port 0 stands for the one that it listens on
    * @param tls null for connections that are neither encrypted nor authenticated
    * @throws UncheckedIOException if the port cannot be had
    */
-  public NettyNetwork(
+  public NettyNetwork(String protocol, 
       String clusterId, NodeId self, Address listen, Address advertised, @Nullable PeerTls tls) {
     sockets = new Sockets(tls);
-    this.clusterId = clusterId;
+    this.protocol = protocol;
+ this.clusterId = clusterId;
     this.self = self;
     var bound =
         sockets
@@ -121,7 +124,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
       throw new IllegalArgumentException(
           "this node belongs to cluster " + clusterId + ", not " + hello.clusterId());
     }
-    if (!hello.to().equals(self)) {
+    if (!hello.protocol().equals(protocol)) {
+ throw new IllegalArgumentException("%s has protocol version %s and %s has %s, so their builds cannot work together".formatted(self, protocol, hello.from(), hello.protocol()));
+ }
+ if (!hello.to().equals(self)) {
       throw new IllegalArgumentException("this node is " + self + ", not " + hello.to());
     }
     introduce(hello.from(), hello.address());
@@ -152,7 +158,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private synchronized Link addLink(Channel channel) {
       return links.computeIfAbsent(
           channel,
-          _ -> new Link(sockets, new Hello(clusterId, self, advertised, id, channel), address));
+          _ -> new Link(sockets, new Hello(protocol, clusterId, self, advertised, id, channel), address));
     }
   }
 }

@@ -44,15 +44,15 @@ public final class SystemPlatform implements Platform, AutoCloseable {
       String listenAddress,
       String advertisedAddress,
       Path dataFolder,
-      @Nullable PeerTls tls) {
-    /** Describes a node without credentials. */
+      @Nullable PeerTls tls, String protocol) {
+ /** Describes a node without credentials, and with no protocol version to insist on. */
     public Settings(
         NodeId node,
         String clusterId,
         String listenAddress,
         String advertisedAddress,
         Path dataFolder) {
-      this(node, clusterId, listenAddress, advertisedAddress, dataFolder, null);
+      this(node, clusterId, listenAddress, advertisedAddress, dataFolder, null, "");
     }
 
     public Settings {
@@ -95,7 +95,7 @@ public final class SystemPlatform implements Platform, AutoCloseable {
             new Identity(Identity.FORMAT, settings.clusterId(), settings.node().name()));
     try {
       network =
-          new NettyNetwork(
+          new NettyNetwork(settings.protocol(), 
               settings.clusterId(), settings.node(), listen, advertised, settings.tls());
     } catch (RuntimeException e) {
       folder.close();

@@ -192,7 +192,9 @@ class NettyNetworkTest {
         .isEqualTo("this node belongs to cluster test, not other");
     assertThat(answerTo(hello("test", new NodeId("cy")))).isEqualTo("this node is bob, not cy");
     assertThat(answerTo(newerVersion)).isEqualTo("this node speaks protocol version 1, not 2");
-    assertThat(answerTo(new byte[] {0, 0})).isEqualTo("this port serves only Tidemark's nodes");
+    assertThat(answerTo(ByteBufUtil.getBytes(new Hello("1.b", "test", ANN, ann.address(), BOB, Channel.DATA).toFrame())))
+ .startsWith("bob has protocol version 1.a and ann has 1.b");
+ assertThat(answerTo(new byte[] {0, 0})).isEqualTo("this port serves only Tidemark's nodes");
   }
 
   @Test
@@ -213,7 +215,7 @@ class NettyNetworkTest {
   }
 
   private NettyNetwork start(NodeId node, Address address) {
-    networks.add(new NettyNetwork("test", node, address, address, null));
+    networks.add(new NettyNetwork("1.a", "test", node, address, address, null));
     return networks.getLast();
   }
 
@@ -232,7 +234,7 @@ class NettyNetworkTest {
 
   private byte[] hello(String clusterId, NodeId to) {
     return ByteBufUtil.getBytes(
-        new Hello(clusterId, ANN, ann.address(), to, Channel.DATA).toFrame());
+        new Hello("1.a", clusterId, ANN, ann.address(), to, Channel.DATA).toFrame());
   }
 
   private String answerTo(byte[] hello) throws IOException {

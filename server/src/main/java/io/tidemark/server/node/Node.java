@@ -79,6 +79,6 @@ public final class Node implements AutoCloseable {
             config.listen(),
             config.advertise(),
             config.dataDir(),
-            config.credentials() == null ? null : config.credentials().peerTls()));
+            config.credentials() == null ? null : config.credentials().peerTls(), ProtocolVersion.CURRENT));
   }
 }

@@ -1,0 +1,61 @@
+package io.tidemark.bench.elastic;
+
+import java.util.ArrayList;
+import java.time.Duration;
+import java.util.List;
+import java.sql.SQLException;
+import io.tidemark.bench.wire.Gateway;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.Statement;
+
+/** A cluster's workers, as an operator sees and commands them. */
+final class Workforce implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofHours(1);
+
+  /** A worker has taken its part once it leads this share of the mean number of shards. */
+  private static final double FAIR_SHARE = 0.75;
+
+  private final Connection connection;
+
+  private record Worker(String name, boolean up, int led) {}
+
+  Workforce(Gateway gateway) throws SQLException {
+    connection = gateway.connect(PATIENCE);
+  }
+
+  List<String> names() throws SQLException {
+    return workers().stream().map(Worker::name).toList();
+  }
+
+  /** Returns whether there are this many workers, with all their copies and a fair share of leads. */
+  boolean isEven(int count) throws SQLException {
+    List<Worker> workers = workers();
+    double mean = workers.stream().mapToInt(Worker::led).average().orElse(0);
+    return workers.size() == count && workers.stream().allMatch(worker -> worker.up && worker.led >= FAIR_SHARE * mean);
+  }
+
+  void remove(List<String> names) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement("SELECT remove_nodes(?)")) {
+      statement.setString(1, String.join(",", names));
+      statement.execute();
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+
+  private List<Worker> workers() throws SQLException {
+    List<Worker> workers = new ArrayList<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("SELECT name, state = 'up', shards_led FROM tidemark.nodes WHERE roles LIKE '%worker%'")) {
+      while (rows.next()) {
+        workers.add(new Worker(rows.getString(1), rows.getBoolean(2), rows.getInt(3)));
+      }
+    }
+    return workers;
+  }
+}

@@ -1,0 +1,37 @@
+package io.tidemark.server.node;
+
+import io.tidemark.runtime.Channel;
+import io.tidemark.protocol.ClusterReport;
+import io.tidemark.worker.copies.CopyMessage;
+import io.tidemark.worker.DataMessage;
+import io.tidemark.query.read.Fragment;
+import io.tidemark.consensus.wire.Letter;
+import java.util.List;
+import io.tidemark.protocol.PlacementChange;
+import io.tidemark.runtime.Shapes;
+import io.tidemark.protocol.ShardRequest;
+import io.tidemark.protocol.ShardResponse;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToGateway;
+import io.tidemark.protocol.ToNode;
+import io.tidemark.protocol.ToWorker;import java.util.HexFormat;
+
+import io.tidemark.coordinator.state.LogRecord;
+import io.tidemark.plan.Statement;
+
+/** Nodes work together only if they have the same. */
+final class ProtocolVersion {
+  /**
+   * Raise this when bytes change their meaning while the messages keep their shape: the layout of
+   * rows, keys, operators' state or deltas, the hash of shards, or the result of a function.
+   */
+  private static final int REVISION = 1;
+
+  /** The revision, and a checksum of the messages' shapes that nobody has to remember to change. */
+  static final String CURRENT =
+      REVISION + "." + HexFormat.of().toHexDigits(Shapes.checksum(List.of(
+          Channel.class, Letter.class, LogRecord.class, PlacementChange.Difference.class, ToCoordinator.class, ToWorker.class, ToGateway.class, ToNode.class, ClusterReport.class,
+          ShardRequest.class, ShardResponse.class, DataMessage.class, CopyMessage.class, Fragment.class, Statement.Write.class)));
+
+  private ProtocolVersion() {}
+}
