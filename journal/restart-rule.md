@@ -17,6 +17,8 @@ that it can find, and is admitted by whichever proof comes first:
 2. **A leader has committed a record that names this process**, and sends the state as of that record.
    The voter is silent, so the quorum did not include it. A deposed leader cannot commit the record.
 
+A third proof serves only when [the voters change](changing-coordinators.md).
+
 It then writes what it collected to a new file, and only then starts Raft from it.
 
 | Hazard | Why it is closed |
