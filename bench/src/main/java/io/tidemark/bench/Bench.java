@@ -1,8 +1,8 @@
 package io.tidemark.bench;
 
-import io.tidemark.bench.elastic.ElasticCommand;
 import io.tidemark.bench.backoffice.BackofficeCommand;
 import io.tidemark.bench.dashboards.DashboardsCommand;
+import io.tidemark.bench.elastic.ElasticCommand;
 import io.tidemark.bench.failover.FailoverCommand;
 import io.tidemark.bench.flink.FlinkCommand;
 import io.tidemark.bench.largestate.LargeStateCommand;
@@ -22,7 +22,8 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       MarrowgateCommand.class,
-      FailoverCommand.class, ElasticCommand.class,
+      FailoverCommand.class,
+      ElasticCommand.class,
       OverloadCommand.class,
       LargeStateCommand.class,
       QueriesCommand.class,

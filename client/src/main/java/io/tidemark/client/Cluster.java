@@ -1,9 +1,9 @@
 package io.tidemark.client;
 
-import java.util.List;
-import io.tidemark.types.NodeId;
 import io.tidemark.plan.Statement;
+import io.tidemark.types.NodeId;
 import io.tidemark.types.SqlException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -79,13 +79,13 @@ public interface Cluster {
   CompletableFuture<byte[]> write(byte[] request);
 
   /**
- * Changes which nodes the cluster uses, and completes with true once that has been carried out.
- *
- * @param verb the name of a {@link io.tidemark.protocol.NodeVerb}
- */
- CompletableFuture<Boolean> administer(String verb, List<NodeId> nodes);
+   * Changes which nodes the cluster uses, and completes with true once that has been carried out.
+   *
+   * @param verb the name of a {@link io.tidemark.protocol.NodeVerb}
+   */
+  CompletableFuture<Boolean> administer(String verb, List<NodeId> nodes);
 
- /** Completes once later queries see the event. Cancel the future to stop waiting. */
+  /** Completes once later queries see the event. Cancel the future to stop waiting. */
   CompletableFuture<Void> waitForOffset(String source, int partition, long offset);
 
   /** Gets the outcome of {@link #confirm}. */

@@ -1,8 +1,5 @@
 package io.tidemark.client;
 
-import io.tidemark.protocol.NodeVerb;
-import io.tidemark.protocol.Roster;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -11,8 +8,10 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.Command;
+import io.tidemark.protocol.NodeVerb;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.RequestId;
+import io.tidemark.protocol.Roster;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
 import io.tidemark.protocol.ToCoordinator;
@@ -32,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** A gateway's connection to the cluster. */
 public final class ClusterClient implements Cluster {
@@ -178,12 +178,12 @@ public final class ClusterClient implements Cluster {
   }
 
   @Override
- public CompletableFuture<Boolean> administer(String verb, List<NodeId> nodes) {
- Command order = new Command.Administer(NodeVerb.valueOf(verb), nodes);
- return confirmed(loop).thenCompose(_ -> command(order, Boolean.class, OUTCOME_UNKNOWN));
- }
+  public CompletableFuture<Boolean> administer(String verb, List<NodeId> nodes) {
+    Command order = new Command.Administer(NodeVerb.valueOf(verb), nodes);
+    return confirmed(loop).thenCompose(_ -> command(order, Boolean.class, OUTCOME_UNKNOWN));
+  }
 
- @Override
+  @Override
   public CompletableFuture<byte[]> write(byte[] request) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     if (writeBytesInFlight.getAndAdd(request.length) > MAX_WRITE_BYTES_IN_FLIGHT) {
@@ -250,10 +250,13 @@ public final class ClusterClient implements Cluster {
   private long submit(Command command, Outcome.Failed onSilence, CompletableFuture<byte[]> result) {
     return commands.submit(
         id ->
-            roster.get().coordinators().forEach(node ->
-                platform
-                    .network()
-                    .send(node, Channel.COORDINATOR, new ToCoordinator.Submit(id, command))),
+            roster
+                .get()
+                .coordinators()
+                .forEach(node ->
+                    platform
+                        .network()
+                        .send(node, Channel.COORDINATOR, new ToCoordinator.Submit(id, command))),
         onSilence,
         result);
   }

@@ -1,9 +1,9 @@
 package io.tidemark.client;
 
 import static java.util.function.Predicate.not;
-import io.tidemark.protocol.Roster;
-import java.util.function.Supplier;
+
 import io.tidemark.client.Cluster.Confirmation;
+import io.tidemark.protocol.Roster;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Channel;
@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,7 @@ final class Confirmer {
   private @Nullable Group arriving;
   private @Nullable Round round;
   private Roster witnesses;
- private List<NodeId> quickest;
+  private List<NodeId> quickest;
   private boolean scheduled;
   private long rounds;
   private long roundsAtAnnouncement;
@@ -98,7 +99,7 @@ final class Confirmer {
     this.clock = platform.clock();
     this.loop = loop;
     this.roster = roster;
- this.witnesses = roster.get();
+    this.witnesses = roster.get();
     this.feed = feed;
     this.lease = lease;
     this.quickest = witnesses.coordinators();
@@ -121,7 +122,7 @@ final class Confirmer {
       }
       if (slow != null) {
         slow.hedged = true;
-        unasked = coordinators.stream().filter(not(slow.asked::contains)).toList();
+        unasked = witnesses.coordinators().stream().filter(not(slow.asked::contains)).toList();
       }
     }
     if (slow == null) {
@@ -145,7 +146,8 @@ final class Confirmer {
     synchronized (this) {
       Round current = round;
       if (current == null
-          || current.request.round() != answer.round() || answer.era() != witnesses.era()
+          || current.request.round() != answer.round()
+          || answer.era() != witnesses.era()
           || current.answered.contains(coordinator)) {
         return;
       }
@@ -155,7 +157,8 @@ final class Confirmer {
         return;
       }
       round = null;
-      quickest = current.hedged || quickest.size() > majority ? current.answered : quickest;
+      quickest =
+          current.hedged || quickest.size() > witnesses.majority() ? current.answered : quickest;
       long tookNanos = clock.nanos() - current.startedNanos;
       usualNanos += (Math.min(tookNanos, 2 * usualNanos + HEDGE_NANOS) - usualNanos) / 16;
       lease.confirming(0);
@@ -173,7 +176,8 @@ final class Confirmer {
               && feed.knowledge(feed.newest()).epoch() > current.request.knowledge().epoch();
       long pauseNanos = learned ? 0 : BUSY_PERIOD_NANOS - tookNanos;
       scheduled = arriving != null || !groups.isEmpty();
-      if (!groups.isEmpty() && !learned) { quickest = witnesses.coordinators();
+      if (!groups.isEmpty() && !learned) {
+        quickest = witnesses.coordinators();
       }
       startsNext = scheduled && pauseNanos <= 0;
       if (scheduled && !startsNext) {
@@ -197,11 +201,11 @@ final class Confirmer {
     roundsAtAnnouncement = rounds;
     if (busy && quickest.contains(leader) && !leader.equals(network.self())) {
       List<NodeId> others =
-          coordinators.stream()
+          witnesses.coordinators().stream()
               .filter(
                   node -> !node.equals(leader) && !network.isUnreachable(node, Channel.COORDINATOR))
               .toList();
-      quickest = others.size() >= majority ? others : quickest;
+      quickest = others.size() >= witnesses.majority() ? others : quickest;
     }
   }
 
@@ -215,12 +219,12 @@ final class Confirmer {
       long now = clock.nanos();
       groups.stream().filter(group -> now - group.sinceNanos > GIVE_UP_NANOS).forEach(expired::add);
       groups.removeAll(expired);
- if (roster.get().era() != witnesses.era()) {
- // Majorities of different eras need not meet, so a round counts one era's answers only.
- witnesses = roster.get();
- quickest = witnesses.coordinators();
- round = null;
- }
+      if (roster.get().era() != witnesses.era()) {
+        // Majorities of different eras need not meet, so a round counts one era's answers only.
+        witnesses = roster.get();
+        quickest = witnesses.coordinators();
+        round = null;
+      }
       if (round != null && now - round.askedNanos > ASK_ALL_NANOS) {
         round.askedNanos = now;
         round.hedged = true;

@@ -1,18 +1,16 @@
 package io.tidemark.client;
 
 import io.tidemark.protocol.Roster;
-import java.util.function.Supplier;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Platform;
-import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -93,6 +91,9 @@ final class Lease {
                 .distinct()
                 .sorted()
                 .toList());
-    roster.get().coordinators().forEach(node -> platform.network().send(node, Channel.COORDINATOR, status));
+    roster
+        .get()
+        .coordinators()
+        .forEach(node -> platform.network().send(node, Channel.COORDINATOR, status));
   }
 }

@@ -1,8 +1,7 @@
 package io.tidemark.consensus;
 
-import java.util.function.Consumer;
-import io.tidemark.consensus.log.Era;
 import io.tidemark.consensus.log.Condition;
+import io.tidemark.consensus.log.Era;
 import io.tidemark.consensus.log.LogStore;
 import io.tidemark.consensus.log.Operation;
 import io.tidemark.consensus.log.Position;
@@ -18,6 +17,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** A voter that has been admitted: it takes part in Raft, and helps restarted voters in. */
 final class ActiveVoter implements RaftEngine.Listener {
@@ -25,7 +25,7 @@ final class ActiveVoter implements RaftEngine.Listener {
   private final LogStore store;
   private final ReplicatedLog.StateMachine machine;
   private final RaftEngine raft;
- private final Consumer<Era> onEnd;
+  private final Consumer<Era> onEnd;
 
   /** The log that it started from holds every record that was committed before. */
   private final Position startingEnd;
@@ -35,7 +35,7 @@ final class ActiveVoter implements RaftEngine.Listener {
   private Position applied = Position.START;
   private int uncommitted;
   private boolean leading;
- private boolean ending;
+  private boolean ending;
 
   ActiveVoter(
       Platform platform,
@@ -43,11 +43,13 @@ final class ActiveVoter implements RaftEngine.Listener {
       Voters voters,
       LogStore store,
       int entriesPerSnapshot,
-      ReplicatedLog.StateMachine machine, Consumer<Era> onEnd) {
+      ReplicatedLog.StateMachine machine,
+      Consumer<Era> onEnd) {
     this.voters = voters;
     this.store = store;
-    this.machine = machine; this.onEnd = onEnd;
- store.onEnding(machine::eraMayEnd);
+    this.machine = machine;
+    this.onEnd = onEnd;
+    store.onEnding(machine::eraMayEnd);
     startingEnd = store.log().end();
     raft = new RaftEngine(platform, loop, voters, store, entriesPerSnapshot, this);
   }
@@ -68,15 +70,20 @@ final class ActiveVoter implements RaftEngine.Listener {
   }
 
   void append(Operation operation) {
-    if (leading && !ending) { ending = operation instanceof Operation.EndEra;
- waiting.add(operation);
+    if (leading && !ending) {
+      ending = operation instanceof Operation.EndEra;
+      waiting.add(operation);
       fillWindow();
     }
   }
 
-  void handOverTo(NodeId voter) { if (leading) { voters.send(voter, new Message.TakeOver(store.term(), store.log().end())); } }
+  void handOverTo(NodeId voter) {
+    if (leading) {
+      voters.send(voter, new Message.TakeOver(store.term(), store.log().end()));
+    }
+  }
 
- Optional<NodeId> leader() {
+  Optional<NodeId> leader() {
     return raft.leader();
   }
 
@@ -89,13 +96,17 @@ final class ActiveVoter implements RaftEngine.Listener {
     if (leader().isEmpty()) {
       return "a majority of the coordinators " + voters.all() + " to elect a leader";
     }
-    return isCaughtUp() ? "" : "the leader to commit the log up to entry " + store.log().end().index();
+    return isCaughtUp()
+        ? ""
+        : "the leader to commit the log up to entry " + store.log().end().index();
   }
 
   @Override
   public void apply(Position position, Operation operation) {
-    if (voters.hasLeft()) { return; }
- applied = position;
+    if (voters.hasLeft()) {
+      return;
+    }
+    applied = position;
     if (leading) {
       uncommitted--;
       fillWindow();
@@ -103,8 +114,9 @@ final class ActiveVoter implements RaftEngine.Listener {
     switch (operation) {
       case Operation.Apply(byte[] record) -> machine.apply(record);
       case Operation.OpenTerm() -> setLeading(raft.leadsIn(position.term()));
-      case Operation.EndEra(var seats) -> onEnd.accept(voters.era().next(seats, new Snapshot(position, machine.snapshot())));
- case Operation.Admit admit -> {
+      case Operation.EndEra(var seats) ->
+          onEnd.accept(voters.era().next(seats, new Snapshot(position, machine.snapshot())));
+      case Operation.Admit admit -> {
         if (admissionsUnderWay.remove(admit)) {
           voters.send(
               admit.voter(),
@@ -129,7 +141,8 @@ final class ActiveVoter implements RaftEngine.Listener {
   public void notLeading() {
     waiting.clear();
     admissionsUnderWay.clear();
-    uncommitted = 0; ending = false;
+    uncommitted = 0;
+    ending = false;
     setLeading(false);
   }
 

@@ -1,11 +1,11 @@
 package io.tidemark.consensus;
 
 import io.tidemark.consensus.log.Era;
-import java.util.OptionalLong;
-import java.util.SortedMap;
 import io.tidemark.types.NodeId;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
 
 /**
  * One coordinator's end of a log that a majority of the coordinators keeps. All calls and callbacks
@@ -31,12 +31,12 @@ public interface ReplicatedLog {
      */
     void leadershipChanged(boolean leading);
 
- /**
- * Says that other voters may take over from now on, so that this one's state must not vouch for
- * anything until it {@linkplain #isCaughtUp is caught up} again. A majority has been told this
- * before the next era applies a record.
- */
- void eraMayEnd();
+    /**
+     * Says that other voters may take over from now on, so that this one's state must not vouch for
+     * anything until it {@linkplain #isCaughtUp is caught up} again. A majority has been told this
+     * before the next era applies a record.
+     */
+    void eraMayEnd();
   }
 
   /**
@@ -49,9 +49,8 @@ public interface ReplicatedLog {
   Optional<NodeId> leader();
 
   /**
-   * Returns whether this node has applied every record that was committed before it started, and its
- * era is not about to end. Until
-   * then, its state must not vouch for anything.
+   * Returns whether this node has applied every record that was committed before it started, and
+   * its era is not about to end. Until then, its state must not vouch for anything.
    */
   boolean isCaughtUp();
 
@@ -70,21 +69,23 @@ public interface ReplicatedLog {
    */
   void proceedWithout(Set<NodeId> lost);
 
- /** Returns the latest era that this node knows to have begun, or {@link Era#NONE}. */
- Era era();
+  /** Returns the latest era that this node knows to have begun, or {@link Era#NONE}. */
+  Era era();
 
- /** Prepares the disk to become a voter's. Call it only on a leader's word that this node is none. */
- void standBy();
+  /**
+   * Prepares the disk to become a voter's. Call it only on a leader's word that this node is none.
+   */
+  void standBy();
 
- /** Returns this process's run, if it could take a seat in the next era now. */
- OptionalLong readyRun();
+  /** Returns this process's run, if it could take a seat in the next era now. */
+  OptionalLong readyRun();
 
- /**
- * Tries to pass the log on to these voters, as {@link #append} tries. The next era starts at once
- * if a majority of the seats name runs that are still alive, and otherwise when all voters run.
- */
- void changeVoters(SortedMap<NodeId, Era.Seat> seats);
+  /**
+   * Tries to pass the log on to these voters, as {@link #append} tries. The next era starts at once
+   * if a majority of the seats name runs that are still alive, and otherwise when all voters run.
+   */
+  void changeVoters(SortedMap<NodeId, Era.Seat> seats);
 
- /** Invites another voter to lead. It declines if its log is behind, so call this repeatedly. */
- void handOverTo(NodeId voter);
+  /** Invites another voter to lead. It declines if its log is behind, so call this repeatedly. */
+  void handOverTo(NodeId voter);
 }

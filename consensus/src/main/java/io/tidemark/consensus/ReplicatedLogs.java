@@ -13,9 +13,9 @@ import java.util.TreeSet;
 /** Creates and opens a voter's end of the {@link ReplicatedLog}. */
 public final class ReplicatedLogs {
   /** How many voters there may be. */
- public static final List<Integer> COUNTS = List.of(1, 3, 5);
+  public static final List<Integer> COUNTS = List.of(1, 3, 5);
 
- /** About half a minute of commits. */
+  /** About half a minute of commits. */
   private static final int ENTRIES_PER_SNAPSHOT = 512;
 
   private ReplicatedLogs() {}
@@ -28,8 +28,10 @@ public final class ReplicatedLogs {
    * @throws IllegalStateException if the disk already holds a log
    */
   public static void create(Disk disk, List<NodeId> voters) {
-    if (!COUNTS.contains(voters.size())) { throw new IllegalArgumentException("a cluster needs 1, 3 or 5 coordinators, not " + voters); }
- var file = new LogFile(disk, sorted(voters));
+    if (!COUNTS.contains(voters.size())) {
+      throw new IllegalArgumentException("a cluster needs 1, 3 or 5 coordinators, not " + voters);
+    }
+    var file = new LogFile(disk, sorted(voters));
     if (file.exists()) {
       throw new IllegalStateException(
           "cannot create a cluster: " + disk + " already holds a coordinator's log");
@@ -46,7 +48,7 @@ public final class ReplicatedLogs {
    * Starts this node's voter. The other voters must be introduced to the network.
    *
    * @param voters those that the cluster was created with. They count only until they first change.
- * @throws IllegalStateException if the disk holds a log of other voters or of another format
+   * @throws IllegalStateException if the disk holds a log of other voters or of another format
    */
   public static ReplicatedLog open(
       Platform platform, Loop loop, List<NodeId> voters, ReplicatedLog.StateMachine machine) {
@@ -59,13 +61,15 @@ public final class ReplicatedLogs {
       List<NodeId> voters,
       int entriesPerSnapshot,
       ReplicatedLog.StateMachine machine) {
-    
+
     return new Voter(platform, loop, sorted(voters), entriesPerSnapshot, machine).start();
   }
 
   private static List<NodeId> sorted(List<NodeId> voters) {
     List<NodeId> sorted = List.copyOf(new TreeSet<>(voters));
-    if (sorted.size() != voters.size()) { throw new IllegalArgumentException("a coordinator is named twice in " + voters); }
+    if (sorted.size() != voters.size()) {
+      throw new IllegalArgumentException("a coordinator is named twice in " + voters);
+    }
     return sorted;
   }
 }

@@ -1,30 +1,30 @@
 package io.tidemark.consensus;
 
-import io.tidemark.consensus.restart.Admission;
-import io.tidemark.runtime.Channel;
-import java.time.Duration;
+import io.tidemark.consensus.log.Condition;
 import io.tidemark.consensus.log.Era;
-import io.tidemark.consensus.wire.Letter;
-import java.util.List;
+import io.tidemark.consensus.log.History;
 import io.tidemark.consensus.log.LogFile;
 import io.tidemark.consensus.log.LogStore;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import io.tidemark.consensus.log.Operation;
+import io.tidemark.consensus.restart.Admission;
+import io.tidemark.consensus.wire.Letter;
+import io.tidemark.consensus.wire.Message;
+import io.tidemark.consensus.wire.Voters;
+import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.consensus.log.Operation;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import io.tidemark.runtime.Platform;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
-import io.tidemark.consensus.wire.Voters;
-import io.tidemark.consensus.log.History;
-import io.tidemark.consensus.log.Condition;
-import io.tidemark.consensus.wire.Message;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One run of a voter. In each era that it belongs to, it waits for admission, makes what it learned
@@ -66,7 +66,11 @@ final class Voter implements ReplicatedLog {
     LogFile.Contents found = file.read();
     condition = found.condition();
     boolean isGuess = condition != Condition.INTACT && found.era().number() == 1;
-    voters = new Voters(isGuess && !firstVoters.contains(network.self()) ? Era.NONE : found.era(), network, run);
+    voters =
+        new Voters(
+            isGuess && !firstVoters.contains(network.self()) ? Era.NONE : found.era(),
+            network,
+            run);
     enter(found);
   }
 
@@ -102,7 +106,8 @@ final class Voter implements ReplicatedLog {
     return store
         .failure()
         .map(failure -> "its disk to work again: " + failure)
-        .orElseGet(() -> active != null ? active.waitingFor() : isVoter() ? "its disk to store the log" : "");
+        .orElseGet(() ->
+            active != null ? active.waitingFor() : isVoter() ? "its disk to store the log" : "");
   }
 
   @Override
@@ -124,12 +129,12 @@ final class Voter implements ReplicatedLog {
 
   @Override
   public void standBy() {
- if (store == null && era().number() == 0 && isVoter()) {
- // With no log of its own it took itself for one of the first voters, and was wrong.
- voters.leave();
- voters = new Voters(Era.NONE, network, run);
- admission = null;
- }
+    if (store == null && era().number() == 0 && isVoter()) {
+      // With no log of its own it took itself for one of the first voters, and was wrong.
+      voters.leave();
+      voters = new Voters(Era.NONE, network, run);
+      admission = null;
+    }
     if (!isVoter() && store == null) {
       keep(0, History.EMPTY);
     }
@@ -187,7 +192,10 @@ final class Voter implements ReplicatedLog {
   /** A voter that has retired may be the only one that knows of its successors' era. */
   private void knock() {
     if (!isVoter()) {
-      voters.all().forEach(voter -> network.send(voter, Channel.RAFT, new Letter.Knock(voters.era().number())));
+      voters
+          .all()
+          .forEach(
+              voter -> network.send(voter, Channel.RAFT, new Letter.Knock(voters.era().number())));
     }
   }
 
@@ -209,7 +217,9 @@ final class Voter implements ReplicatedLog {
       old.notLeading();
     }
     machine.eraMayEnd();
-    enter(new LogFile.Contents(condition, era, era.start().position().term(), new History(era.start(), List.of())));
+    enter(
+        new LogFile.Contents(
+            condition, era, era.start().position().term(), new History(era.start(), List.of())));
     if (!isVoter() && condition == Condition.INTACT) {
       standBy();
     }
@@ -234,7 +244,9 @@ final class Voter implements ReplicatedLog {
     lost.clear();
     LogStore opened = keep(term, history);
     opened.whenDurable(() ->
-        active = new ActiveVoter(platform, loop, voters, opened, entriesPerSnapshot, machine, this::moveTo));
+        active =
+            new ActiveVoter(
+                platform, loop, voters, opened, entriesPerSnapshot, machine, this::moveTo));
   }
 
   private LogStore keep(int term, History history) {

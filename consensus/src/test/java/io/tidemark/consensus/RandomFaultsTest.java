@@ -1,14 +1,14 @@
 package io.tidemark.consensus;
 
-import java.util.Collections;
-import io.tidemark.types.NodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.fakes.SimulatedNetwork;
 import io.tidemark.fakes.SimulatedNode;
+import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,13 +32,14 @@ class RandomFaultsTest {
   }
 
   @Test
- void norWhileTheVotersAndTheirLeaderChange() {
- int eras = LongStream.range(0, SEEDS).parallel().mapToInt(RandomFaultsTest::runWithChanges).sum();
+  void norWhileTheVotersAndTheirLeaderChange() {
+    int eras =
+        LongStream.range(0, SEEDS).parallel().mapToInt(RandomFaultsTest::runWithChanges).sum();
 
- assertThat(eras).isGreaterThan(3 * SEEDS);
- }
+    assertThat(eras).isGreaterThan(3 * SEEDS);
+  }
 
- @Test
+  @Test
   void aSeedRepeatsItsRun() {
     assertThat(run(7, 5)).isEqualTo(run(7, 5)).isNotEqualTo(run(8, 5));
   }
@@ -57,26 +58,27 @@ class RandomFaultsTest {
   }
 
   /** Returns the number of eras. */
- private static int runWithChanges(long seed) {
- var cluster = new TestCluster(seed, 3, 4);
- cluster.startAll();
- cluster.awaitHealth(Duration.ofSeconds(1));
- var faults = new Faults(cluster);
- for (int count = 0; count < 2 * FAULTS; count++) {
-   switch (faults.random.nextInt(8)) {
-     case 0, 1, 2 -> faults.changeVoters();
-     case 3 -> faults.heal();
-     case 4 -> faults.changeLeader();
-     default -> faults.inject();
-   }
-   cluster.simulation.runFor(Duration.ofMillis(faults.random.nextInt(1 << faults.random.nextInt(12))));
- }
- faults.heal();
- cluster.awaitHealth(Duration.ofSeconds(10));
- return cluster.era.number();
- }
+  private static int runWithChanges(long seed) {
+    var cluster = new TestCluster(seed, 3, 4);
+    cluster.startAll();
+    cluster.awaitHealth(Duration.ofSeconds(1));
+    var faults = new Faults(cluster);
+    for (int count = 0; count < 2 * FAULTS; count++) {
+      switch (faults.random.nextInt(8)) {
+        case 0, 1, 2 -> faults.changeVoters();
+        case 3 -> faults.heal();
+        case 4 -> faults.changeLeader();
+        default -> faults.inject();
+      }
+      cluster.simulation.runFor(
+          Duration.ofMillis(faults.random.nextInt(1 << faults.random.nextInt(12))));
+    }
+    faults.heal();
+    cluster.awaitHealth(Duration.ofSeconds(10));
+    return cluster.era.number();
+  }
 
- /** Any faults at all, except that at most a minority of the disks is wrong at a time. */
+  /** Any faults at all, except that at most a minority of the disks is wrong at a time. */
   private static final class Faults {
     private final TestCluster cluster;
     private final RandomGenerator random;
@@ -88,7 +90,10 @@ class RandomFaultsTest {
       this.cluster = cluster;
       random = cluster.simulation.random();
       network = cluster.simulation.network();
-      cluster.simulation.afterEveryStep(() -> wrongDisks.removeIf(node -> cluster.isCaughtUp(node) && cluster.log(node).era().number() == cluster.era.number()));
+      cluster.simulation.afterEveryStep(() ->
+          wrongDisks.removeIf(node ->
+              cluster.isCaughtUp(node)
+                  && cluster.log(node).era().number() == cluster.era.number()));
     }
 
     void inject() {
@@ -119,17 +124,19 @@ class RandomFaultsTest {
     }
 
     void changeVoters() {
- List<SimulatedNode> nodes = new ArrayList<>(cluster.nodes());
- Collections.shuffle(nodes, random);
- cluster.changeVoters(nodes.subList(0, random.nextBoolean() ? 3 : 5));
- }
+      List<SimulatedNode> nodes = new ArrayList<>(cluster.nodes());
+      Collections.shuffle(nodes, random);
+      cluster.changeVoters(nodes.subList(0, random.nextBoolean() ? 3 : 5));
+    }
 
- void changeLeader() {
- NodeId next = any(cluster.nodes()).id();
- cluster.nodes().stream().filter(SimulatedNode::isRunning).forEach(node -> cluster.log(node).handOverTo(next));
- }
+    void changeLeader() {
+      NodeId next = any(cluster.nodes()).id();
+      cluster.nodes().stream()
+          .filter(SimulatedNode::isRunning)
+          .forEach(node -> cluster.log(node).handOverTo(next));
+    }
 
- void heal() {
+    void heal() {
       network.heal();
       for (SimulatedNode node : cluster.nodes()) {
         node.resume();

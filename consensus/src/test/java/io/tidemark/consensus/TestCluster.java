@@ -1,9 +1,8 @@
 package io.tidemark.consensus;
 
-import io.tidemark.consensus.log.Era;
-import java.util.SortedMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.consensus.log.Era;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.runtime.Codec;
@@ -18,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -36,23 +36,28 @@ final class TestCluster {
 
   int elections;
 
- /** The latest that any voter has entered. */
- Era era = Era.NONE;
+  /** The latest that any voter has entered. */
+  Era era = Era.NONE;
 
   private final Map<NodeId, Replica> replicas = new TreeMap<>();
   private long nextRecord;
 
-  TestCluster(long seed, int size) { this(seed, size, 0); }
+  TestCluster(long seed, int size) {
+    this(seed, size, 0);
+  }
 
- /** The spare nodes start as no voters. */
- TestCluster(long seed, int size, int spares) {
+  /** The spare nodes start as no voters. */
+  TestCluster(long seed, int size, int spares) {
     simulation = new Simulation(seed);
     voters = IntStream.range(0, size).mapToObj(number -> new NodeId("n" + number)).toList();
     for (int number = 0; number < size + spares; number++) {
- NodeId name = new NodeId("n" + number);
- SimulatedNode node = simulation.addNode(name, platform -> replicas.put(name, new Replica(platform)));
- if (voters.contains(name)) { ReplicatedLogs.create(node.disk().root(), voters); }
- }
+      NodeId name = new NodeId("n" + number);
+      SimulatedNode node =
+          simulation.addNode(name, platform -> replicas.put(name, new Replica(platform)));
+      if (voters.contains(name)) {
+        ReplicatedLogs.create(node.disk().root(), voters);
+      }
+    }
     simulation.afterEveryStep(() -> replicas.values().forEach(Replica::checkCaughtUp));
   }
 
@@ -109,34 +114,50 @@ final class TestCluster {
         limit,
         () ->
             nodes().stream()
-                .filter(node -> node.isRunning() && (era.number() < 2 ? voters : era.voters()).contains(node.id())) .allMatch(
+                .filter(node ->
+                    node.isRunning()
+                        && (era.number() < 2 ? voters : era.voters()).contains(node.id()))
+                .allMatch(
                     node -> isCaughtUp(node) && replicas.get(node.id()).applied.size() > before));
   }
 
   /** Has whoever believes to lead pass the log on to these nodes, if they are all ready. */
- void changeVoters(List<SimulatedNode> next) {
- SortedMap<NodeId, Era.Seat> seats = new TreeMap<>();
- next.stream().filter(SimulatedNode::isRunning).forEach(node -> {
-   if (!(era.number() < 2 ? voters : era.voters()).contains(node.id())) { log(node).standBy(); }
-   log(node).readyRun().ifPresent(run -> seats.put(node.id(), new Era.Seat(node + ":1", run)));
- });
- if (seats.size() == next.size()) {
-   nodes().stream().filter(SimulatedNode::isRunning).forEach(node -> log(node).changeVoters(seats));
- }
- }
+  void changeVoters(List<SimulatedNode> next) {
+    SortedMap<NodeId, Era.Seat> seats = new TreeMap<>();
+    next.stream()
+        .filter(SimulatedNode::isRunning)
+        .forEach(node -> {
+          if (!(era.number() < 2 ? voters : era.voters()).contains(node.id())) {
+            log(node).standBy();
+          }
+          log(node)
+              .readyRun()
+              .ifPresent(run -> seats.put(node.id(), new Era.Seat(node + ":1", run)));
+        });
+    if (seats.size() == next.size()) {
+      nodes().stream()
+          .filter(SimulatedNode::isRunning)
+          .forEach(node -> log(node).changeVoters(seats));
+    }
+  }
 
- boolean commitsWithin(Duration time) {
+  boolean commitsWithin(Duration time) {
     int before = committed.size();
     return simulation.runUntil(() -> committed.size() > before, time);
   }
 
   /** Otherwise the voters of an era that is over could confirm an epoch that is outdated. */
- private void checkAMajorityIsSilent(Era over) {
- long vouching = nodes().stream().filter(node -> isCaughtUp(node) && log(node).era().number() == over.number()).count();
- if (2 * vouching > over.voters().size()) { throw new AssertionError(simulation + ": a majority still vouches for era " + over.number()); }
- }
+  private void checkAMajorityIsSilent(Era over) {
+    long vouching =
+        nodes().stream()
+            .filter(node -> isCaughtUp(node) && log(node).era().number() == over.number())
+            .count();
+    if (2 * vouching > over.voters().size()) {
+      throw new AssertionError(simulation + ": a majority still vouches for era " + over.number());
+    }
+  }
 
- private final class Replica implements ReplicatedLog.StateMachine {
+  private final class Replica implements ReplicatedLog.StateMachine {
     private final int committedAtStart = committed.size();
     private final Queue<Long> ownUnapplied = new ArrayDeque<>();
     private final List<Long> applied = new ArrayList<>();
@@ -186,17 +207,22 @@ final class TestCluster {
     }
 
     @Override
- public void eraMayEnd() {}
+    public void eraMayEnd() {}
 
- private void append() {
+    private void append() {
       if (leading) {
         ownUnapplied.add(nextRecord);
         log.append(ByteBuffer.allocate(Long.BYTES).putLong(nextRecord++).array());
       }
     }
 
-    private void checkCaughtUp() { if (log.era().number() > era.number()) { era = log.era(); }
- if (log.isCaughtUp() && log.era().number() < era.number()) { checkAMajorityIsSilent(log.era()); }
+    private void checkCaughtUp() {
+      if (log.era().number() > era.number()) {
+        era = log.era();
+      }
+      if (log.isCaughtUp() && log.era().number() < era.number()) {
+        checkAMajorityIsSilent(log.era());
+      }
       if (log.isCaughtUp() && applied.size() < committedAtStart) {
         throw new AssertionError(
             simulation

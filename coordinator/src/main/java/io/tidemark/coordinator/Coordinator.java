@@ -1,13 +1,11 @@
 package io.tidemark.coordinator;
 
-import java.util.OptionalLong;
-import io.tidemark.coordinator.membership.Register;
-import java.util.SortedMap;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.consensus.ReplicatedLogs;
+import io.tidemark.coordinator.membership.Register;
 import io.tidemark.coordinator.placement.Supervisor;
 import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.ClusterState;
@@ -32,7 +30,9 @@ import io.tidemark.types.NodeId;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,12 +60,14 @@ public final class Coordinator {
   private final EpochWitness witness;
   private final Reporter reporter;
   private @Nullable ReplicatedLog log;
- private @Nullable Register register;
+  private @Nullable Register register;
   private ClusterState state = ClusterState.empty();
   private @Nullable Leader leader;
   private long tickedNanos;
 
-  private Coordinator(Platform platform, SortedMap<NodeId, String> coordinators,
+  private Coordinator(
+      Platform platform,
+      SortedMap<NodeId, String> coordinators,
       Connectors connectors,
       Supervisor.Formation formation) {
     this.platform = platform;
@@ -85,9 +87,11 @@ public final class Coordinator {
    * Starts the role, which runs for as long as the node lives.
    *
    * @param coordinators those that the cluster was created with, or else any way to find it
- * @param lost the coordinators that the operator has given up on
+   * @param lost the coordinators that the operator has given up on
    */
-  public static void start(Platform platform, SortedMap<NodeId, String> coordinators,
+  public static void start(
+      Platform platform,
+      SortedMap<NodeId, String> coordinators,
       Set<NodeId> lost,
       Connectors connectors,
       Supervisor.Formation formation) {
@@ -96,8 +100,9 @@ public final class Coordinator {
   }
 
   private void open(Set<NodeId> lost) {
-    log = ReplicatedLogs.open(platform, loop, List.copyOf(firstCoordinators.keySet()), new Applier());
- register = new Register(platform, log, firstCoordinators);
+    log =
+        ReplicatedLogs.open(platform, loop, List.copyOf(firstCoordinators.keySet()), new Applier());
+    register = new Register(platform, log, firstCoordinators);
     if (!lost.isEmpty()) {
       log.proceedWithout(lost);
     }
@@ -120,9 +125,11 @@ public final class Coordinator {
     return requireNonNull(log);
   }
 
-  private Register register() { return requireNonNull(register); }
+  private Register register() {
+    return requireNonNull(register);
+  }
 
- private void step() {
+  private void step() {
     long gapNanos = platform.clock().nanos() - tickedNanos;
     tickedNanos += gapNanos;
     if (gapNanos > STANDSTILL_NANOS) {
@@ -138,21 +145,23 @@ public final class Coordinator {
 
   private void heartbeat() {
     List<NodeId> voters = register().voters();
- if (voters.contains(network.self()) || log().era().number() == 0) {
- ToCoordinator status = status();
- (voters.isEmpty() ? firstCoordinators.keySet() : voters).forEach(node -> network.send(node, Channel.COORDINATOR, status));
- } else {
- // Workers report to the voters only, so what this node has heard of them is no longer true.
- workers.forget(_ -> true);
- }
- register().publish();
- announce();
- }
+    if (voters.contains(network.self()) || log().era().number() == 0) {
+      ToCoordinator status = status();
+      (voters.isEmpty() ? firstCoordinators.keySet() : voters)
+          .forEach(node -> network.send(node, Channel.COORDINATOR, status));
+    } else {
+      // Workers report to the voters only, so what this node has heard of them is no longer true.
+      workers.forget(_ -> true);
+    }
+    register().publish();
+    announce();
+  }
 
- private ToCoordinator status() {
- OptionalLong run = log().readyRun();
- return new ToCoordinator.CoordinatorStatus(log().waitingFor(), run.isPresent() ? run.getAsLong() : null);
- }
+  private ToCoordinator status() {
+    OptionalLong run = log().readyRun();
+    return new ToCoordinator.CoordinatorStatus(
+        log().waitingFor(), run.isPresent() ? run.getAsLong() : null);
+  }
 
   private void receive(NodeId from, ToCoordinator message) {
     switch (message) {
@@ -172,11 +181,17 @@ public final class Coordinator {
       }
       case ToCoordinator.StorageStatus status -> reporter.accept(from, status);
       case GatewayStatus status -> renew(from, status);
-      case ToCoordinator.CoordinatorStatus status -> { reporter.accept(from, status); register().accept(from, status); }
- case ToCoordinator.Presence presence -> register().accept(from, presence);
- case ToCoordinator.StandBy(int era) -> {
- if (era >= log().era().number()) { log().standBy(); network.send(from, Channel.COORDINATOR, status()); }
- }
+      case ToCoordinator.CoordinatorStatus status -> {
+        reporter.accept(from, status);
+        register().accept(from, status);
+      }
+      case ToCoordinator.Presence presence -> register().accept(from, presence);
+      case ToCoordinator.StandBy(int era) -> {
+        if (era >= log().era().number()) {
+          log().standBy();
+          network.send(from, Channel.COORDINATOR, status());
+        }
+      }
       case ToCoordinator.Submit(RequestId id, Command command) -> submit(from, id, command);
       case ToCoordinator.Confirm confirm -> witness.answer(from, confirm);
     }
@@ -208,10 +223,14 @@ public final class Coordinator {
     Receipts receipts = state.receiptsOf(gateway, id);
     Outcome outcome = receipts.outcomeOf(id);
     if (command instanceof Command.Administer order && !(outcome instanceof Outcome.Failed)) {
- if (leader != null) { leader.steward().submit(gateway, id, order); }
- } else if (outcome != null) { network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, outcome));
+      if (leader != null) {
+        leader.steward().submit(gateway, id, order);
+      }
+    } else if (outcome != null) {
+      network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, outcome));
     } else if (leader != null && command instanceof Command.Report) {
-      Outcome report = new Outcome.Done(Codec.encode(reporter.report(state, leader, register().voters())));
+      Outcome report =
+          new Outcome.Done(Codec.encode(reporter.report(state, leader, register().voters())));
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, report));
     } else if (leader != null
         && command instanceof Command.Pin
@@ -281,20 +300,24 @@ public final class Coordinator {
     public void restore(byte[] snapshot) {
       leadershipChanged(false);
       state = ClusterState.restore(snapshot);
- loop.execute(Coordinator.this::announce);
+      loop.execute(Coordinator.this::announce);
     }
 
     @Override
- public void eraMayEnd() { witness.withdraw(); loop.execute(() -> register().publish()); }
+    public void eraMayEnd() {
+      witness.withdraw();
+      loop.execute(() -> register().publish());
+    }
 
- @Override
+    @Override
     public void leadershipChanged(boolean leading) {
       if (leader != null) {
         leader.close();
       }
       leader =
           leading
-              ? new Leader(platform, log(), state, workers, gateways, register(), connectors, formation)
+              ? new Leader(
+                  platform, log(), state, workers, gateways, register(), connectors, formation)
               : null;
     }
   }

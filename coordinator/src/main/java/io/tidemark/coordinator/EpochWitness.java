@@ -19,7 +19,7 @@ final class EpochWitness {
   private final AtomicLong highestEpoch = new AtomicLong();
   private volatile @Nullable Testimony testimony;
 
- private record Testimony(int era, Announcement announcement) {}
+  private record Testimony(int era, Announcement announcement) {}
 
   EpochWitness(Network network) {
     this.network = network;
@@ -29,25 +29,30 @@ final class EpochWitness {
    * Must not be called before the log has caught up. A restart forgets what gateways told this
    * witness, but all of that was committed, so catching up covers it.
    */
-  void announce(int era, Announcement latest) { testimony = new Testimony(era, latest); }
+  void announce(int era, Announcement latest) {
+    testimony = new Testimony(era, latest);
+  }
 
- /**
- * Falls silent, because other coordinators may take over. They do so only once a majority of these
- * has, so a gateway that has not heard of them can confirm nothing.
- */
- void withdraw() { testimony = null; }
+  /**
+   * Falls silent, because other coordinators may take over. They do so only once a majority of
+   * these has, so a gateway that has not heard of them can confirm nothing.
+   */
+  void withdraw() {
+    testimony = null;
+  }
 
   void answer(NodeId gateway, ToCoordinator.Confirm request) {
     Testimony current = testimony;
- if (current != null) {
- Announcement latest = current.announcement;
+    if (current != null) {
+      Announcement latest = current.announcement;
       long highest =
           highestEpoch.accumulateAndGet(
               Math.max(request.knowledge().epoch(), latest.epoch().epoch()), Math::max);
       network.send(
           gateway,
           Channel.GATEWAY,
-          new ToGateway.Confirmed(request.round(), current.era, highest, latest.updateFor(request.knowledge())));
+          new ToGateway.Confirmed(
+              request.round(), current.era, highest, latest.updateFor(request.knowledge())));
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator;
 
-import java.util.function.Predicate;
 import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.History;
 import io.tidemark.protocol.ToCoordinator;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -96,9 +96,11 @@ final class Gateways {
   }
 
   /** Ends the leases of silent gateways that will not come back. */
- void forget(Predicate<NodeId> gone) { leases.keySet().removeIf(gateway -> gone.test(gateway) && !isHeard(gateway)); }
+  void forget(Predicate<NodeId> gone) {
+    leases.keySet().removeIf(gateway -> gone.test(gateway) && !isHeard(gateway));
+  }
 
- Set<NodeId> known() {
+  Set<NodeId> known() {
     return leases.keySet();
   }
 

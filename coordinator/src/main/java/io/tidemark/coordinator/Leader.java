@@ -1,7 +1,5 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.coordinator.membership.Register;
-import io.tidemark.coordinator.membership.Steward;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -10,6 +8,8 @@ import io.tidemark.coordinator.epochs.BuildMeter;
 import io.tidemark.coordinator.epochs.EpochDriver;
 import io.tidemark.coordinator.epochs.Pacing;
 import io.tidemark.coordinator.epochs.SourceWatch;
+import io.tidemark.coordinator.membership.Register;
+import io.tidemark.coordinator.membership.Steward;
 import io.tidemark.coordinator.placement.CopyIndex;
 import io.tidemark.coordinator.placement.Supervisor;
 import io.tidemark.coordinator.placement.Workers;
@@ -64,9 +64,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final Workers workers;
   private final Gateways gateways;
   private final Steward steward;
- private final Supervisor supervisor;
- private final Broadcast broadcast;
- private final Herald herald;
+  private final Supervisor supervisor;
+  private final Broadcast broadcast;
+  private final Herald herald;
   private final SourceWatch watch;
   private final BuildMeter meter;
   private final Pacing pacing = new Pacing();
@@ -90,7 +90,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       ReplicatedLog log,
       ClusterState state,
       Workers workers,
-      Gateways gateways, Register register, Connectors connectors,
+      Gateways gateways,
+      Register register,
+      Connectors connectors,
       Supervisor.Formation formation) {
     this.platform = platform;
     this.clock = platform.clock();
@@ -99,7 +101,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     this.workers = workers;
     this.gateways = gateways;
     steward = new Steward(platform, log, state, workers, register);
- supervisor = new Supervisor(clock, workers, steward.departures(), formation, state.placement());
+    supervisor = new Supervisor(clock, workers, steward.departures(), formation, state.placement());
     broadcast = new Broadcast(platform.network(), state, workers);
     herald = new Herald(platform, state, workers, broadcast);
     watch = new SourceWatch(clock, connectors);
@@ -119,9 +121,11 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     return herald;
   }
 
- Steward steward() { return steward; }
+  Steward steward() {
+    return steward;
+  }
 
- SourceWatch watch() {
+  SourceWatch watch() {
     return watch;
   }
 
@@ -152,10 +156,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     }
     if (clock.nanos() - checkedNanos >= checkNanos()) {
       checkedNanos = clock.nanos();
-herald.check();
+      herald.check();
       steward.check();
- gateways.forget(steward.departures()::isGone);
- supervise();
+      gateways.forget(steward.departures()::isGone);
+      supervise();
       expirePins();
     }
     if (driver != null && !isPlacing()) {
@@ -226,14 +230,16 @@ herald.check();
     Placement placement = state.placement();
     Optional<NodeId> failed = driver == null ? Optional.empty() : supervisor.failedNode(placement);
     if (driver == null) {
-      if (!steward.succession().proceed()) { recover("the last one has no driver"); }
+      if (!steward.succession().proceed()) {
+        recover("the last one has no driver");
+      }
     } else if (failed.isPresent()) {
       recover(failed.get() + " failed or restarted");
     } else if (driver.overdueNanos() > patience.forMessagesNanos() && breakStall(driver)) {
       patience.ranOut();
- } else if (!driver.isWindingDown() && steward.urgentHandover().isPresent()) {
- steward.urgentHandover().ifPresent(this::handOver);
- } else {
+    } else if (!driver.isWindingDown() && steward.urgentHandover().isPresent()) {
+      steward.urgentHandover().ifPresent(this::handOver);
+    } else {
       boolean grow = clock.nanos() - grownNanos > CHECKS_PER_GROWTH * checkNanos();
       grownNanos = grow ? clock.nanos() : grownNanos;
       Placement adjusted = supervisor.adjust(placement, proposed.epoch(), grow);

@@ -1,8 +1,8 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.coordinator.placement.Leavers;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.epochs.SourceWatch;
+import io.tidemark.coordinator.placement.Leavers;
 import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.History;
@@ -35,7 +35,7 @@ import java.util.stream.LongStream;
 final class Reporter {
   private final Clock clock;
   private final NodeId self;
-  
+
   private final Workers workers;
   private final Gateways gateways;
   private final Map<NodeId, Heard> peers = new HashMap<>();
@@ -47,7 +47,7 @@ final class Reporter {
   Reporter(Platform platform, Workers workers, Gateways gateways) {
     this.clock = platform.clock();
     this.self = platform.network().self();
-    
+
     this.workers = workers;
     this.gateways = gateways;
   }
@@ -65,9 +65,11 @@ final class Reporter {
     nodes.addAll(state.placement().addresses().keySet());
     nodes.addAll(workers.known());
     nodes.addAll(gateways.known());
- nodes.removeIf(leader.steward().departures()::isGone);
+    nodes.removeIf(leader.steward().departures()::isGone);
     return new ClusterReport(
-        nodes.stream().map(node -> node(node, state.placement(), leader, coordinators.contains(node))).toList(),
+        nodes.stream()
+            .map(node -> node(node, state.placement(), leader, coordinators.contains(node)))
+            .toList(),
         SourceWatch.sourcesOf(state.history().newestCatalog()).stream()
             .map(source -> source(source, state, leader.watch()))
             .toList(),
@@ -138,7 +140,7 @@ final class Reporter {
       roles.add(Role.GATEWAY);
     }
     Heard peer = coordinates ? peers.get(node) : null;
- Leavers leavers = leader.steward().departures();
+    Leavers leavers = leader.steward().departures();
     boolean peerHeard = peer != null && clock.nanos() - peer.atNanos < Workers.SILENCE.toNanos();
     int led =
         (int) placement.shards().stream().filter(shard -> shard.leader().equals(node)).count();
@@ -152,9 +154,11 @@ final class Reporter {
     String detail = null;
     if (!peerHeard && !workers.isHeard(node) && !gateways.isHeard(node)) {
       state = "down";
-    } else if (leavers.isStopping(node)) { state = "stopping";
- } else if (leavers.isDeparting(node)) { state = inSync + missing > 0 ? "draining" : "drained";
- } else if (workers.isHeard(node) && !workers.isUp(node)) {
+    } else if (leavers.isStopping(node)) {
+      state = "stopping";
+    } else if (leavers.isDeparting(node)) {
+      state = inSync + missing > 0 ? "draining" : "drained";
+    } else if (workers.isHeard(node) && !workers.isUp(node)) {
       state = "faulty";
       detail = workers.status(node).fault();
     } else if (peer != null && !peer.status.waitingFor().isEmpty()) {

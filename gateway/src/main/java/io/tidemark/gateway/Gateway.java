@@ -1,6 +1,5 @@
 package io.tidemark.gateway;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -35,6 +34,7 @@ import io.tidemark.plan.Relation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -64,7 +64,7 @@ public final class Gateway implements AutoCloseable {
   private final ExecutorService background;
   private final Subscriptions subscriptions;
   private final ChannelFuture listening;
- private final Registry registry = new Registry();
+  private final Registry registry = new Registry();
 
   private Gateway(
       Cluster cluster,
@@ -169,14 +169,19 @@ public final class Gateway implements AutoCloseable {
     return (InetSocketAddress) listening.channel().localAddress();
   }
 
-  /** Takes no more connections, and gives statements and transactions a while to end by themselves. */
- public void retire(Duration patience) throws InterruptedException {
- listening.channel().close().awaitUninterruptibly();
- long start = System.nanoTime();
- do { registry.retireAll(); Thread.sleep(50); } while (!registry.isEmpty() && System.nanoTime() - start < patience.toNanos());
- }
+  /**
+   * Takes no more connections, and gives statements and transactions a while to end by themselves.
+   */
+  public void retire(Duration patience) throws InterruptedException {
+    listening.channel().close().awaitUninterruptibly();
+    long start = System.nanoTime();
+    do {
+      registry.retireAll();
+      Thread.sleep(50);
+    } while (!registry.isEmpty() && System.nanoTime() - start < patience.toNanos());
+  }
 
- /** Closes all connections, which rolls back their transactions. */
+  /** Closes all connections, which rolls back their transactions. */
   @Override
   public void close() {
     loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
@@ -189,9 +194,11 @@ public final class Gateway implements AutoCloseable {
     private final @Nullable Security security;
     private final Registry registry;
 
- Acceptor(Map<Executor, Services> servicesByLoop, Registry registry, @Nullable Security security) {
+    Acceptor(
+        Map<Executor, Services> servicesByLoop, Registry registry, @Nullable Security security) {
       this.security = security;
-      this.servicesByLoop = servicesByLoop; this.registry = registry;
+      this.servicesByLoop = servicesByLoop;
+      this.registry = registry;
     }
 
     @Override

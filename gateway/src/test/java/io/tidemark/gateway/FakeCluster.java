@@ -1,6 +1,5 @@
 package io.tidemark.gateway;
 
-import io.tidemark.types.NodeId;
 import io.tidemark.client.Cluster;
 import io.tidemark.client.Pressure;
 import io.tidemark.client.Snapshot;
@@ -15,6 +14,7 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -92,9 +92,11 @@ final class FakeCluster implements Cluster {
   }
 
   @Override
- public CompletableFuture<Boolean> administer(String verb, List<NodeId> nodes) { throw new UnsupportedOperationException(); }
+  public CompletableFuture<Boolean> administer(String verb, List<NodeId> nodes) {
+    throw new UnsupportedOperationException();
+  }
 
- @Override
+  @Override
   public CompletableFuture<Boolean> release(long number) {
     return CompletableFuture.supplyAsync(() -> pins.remove(number) != null);
   }

@@ -1,9 +1,9 @@
 package io.tidemark.protocol;
 
-import java.util.List;
-import io.tidemark.types.NodeId;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.Statement;
+import io.tidemark.types.NodeId;
+import java.util.List;
 
 /** What a gateway asks of the coordinators. Each names the result of its {@link Outcome.Done}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -27,8 +27,8 @@ public sealed interface Command {
   record FindPinned(long epoch) implements Command {}
 
   /** Changes which nodes the cluster uses. The result comes once that has been carried out. */
- record Administer(NodeVerb verb, List<NodeId> nodes) implements Command {}
+  record Administer(NodeVerb verb, List<NodeId> nodes) implements Command {}
 
- /** Asks the leader for the {@link ClusterReport}. This alone is not logged. */
+  /** Asks the leader for the {@link ClusterReport}. This alone is not logged. */
   record Report() implements Command {}
 }

@@ -1,9 +1,10 @@
 package io.tidemark.protocol;
 
+import io.tidemark.types.NodeId;
 import java.util.List;
 import java.util.Map;
-import io.tidemark.types.NodeId;
 import java.util.SortedMap;
+
 /**
  * The coordinators, with their addresses.
  *

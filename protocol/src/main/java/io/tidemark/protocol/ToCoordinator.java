@@ -136,21 +136,21 @@ public sealed interface ToCoordinator {
    * A coordinator's heartbeat.
    *
    * @param waitingFor what keeps it from taking part, or an empty string
- * @param readyRun names its process, if that could take a seat among the next coordinators
- */
- record CoordinatorStatus(String waitingFor, @Nullable Long readyRun) implements ToCoordinator {}
+   * @param readyRun names its process, if that could take a seat among the next coordinators
+   */
+  record CoordinatorStatus(String waitingFor, @Nullable Long readyRun) implements ToCoordinator {}
 
- /** Asks a node that is no coordinator in this era to get ready for the next, and to report. */
- record StandBy(int era) implements ToCoordinator {}
+  /** Asks a node that is no coordinator in this era to get ready for the next, and to report. */
+  record StandBy(int era) implements ToCoordinator {}
 
- /**
- * Any node's occasional call.
- *
- * @param era of the roster that it has
- * @param run names its process
- * @param stopping whether it asks for leave to stop
- */
- record Presence(int era, long run, String address, boolean stopping) implements ToCoordinator {}
+  /**
+   * Any node's occasional call.
+   *
+   * @param era of the roster that it has
+   * @param run names its process
+   * @param stopping whether it asks for leave to stop
+   */
+  record Presence(int era, long run, String address, boolean stopping) implements ToCoordinator {}
 
   /** Asks for the highest epoch that the coordinator knows of, and tells it of the gateway's. */
   record Confirm(long round, Knowledge knowledge) implements ToCoordinator {}

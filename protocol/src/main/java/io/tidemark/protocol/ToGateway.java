@@ -21,7 +21,8 @@ public sealed interface ToGateway {
       implements ToGateway {}
 
   /** Answers {@link ToCoordinator.Confirm}, with an update if the gateway is behind. */
-  record Confirmed(long round, int era, long highestEpoch, @Nullable Update update) implements ToGateway {}
+  record Confirmed(long round, int era, long highestEpoch, @Nullable Update update)
+      implements ToGateway {}
 
   /** Answers {@link ToCoordinator.Submit}. */
   record Settled(RequestId id, Outcome outcome) implements ToGateway {}

@@ -1,6 +1,7 @@
 package io.tidemark.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
 /** Messages from coordinators to a node as a whole, whatever its roles. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface ToNode {

@@ -11,8 +11,8 @@ public enum Channel {
   /** Replies and notices to the gateway role. */
   GATEWAY,
   /** From coordinators to a node as a whole. */
- MEMBERSHIP,
- /** Rows and deltas between workers. */
+  MEMBERSHIP,
+  /** Rows and deltas between workers. */
   DATA,
   /** Rebuilding a copy. */
   COPY,

@@ -1,14 +1,14 @@
 package io.tidemark.runtime;
 
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Type;
 import java.util.zip.CRC32C;
 
 /** What {@link Codec} writes for some types: the names of all their variants and components. */
@@ -48,7 +48,9 @@ public final class Shapes {
         add(component.getGenericType());
       }
     } else if (type.isSealed() && type.getClassLoader() != null) {
-      Arrays.stream(type.getPermittedSubclasses()).sorted(Comparator.comparing(Class::getName)).forEach(this::add);
+      Arrays.stream(type.getPermittedSubclasses())
+          .sorted(Comparator.comparing(Class::getName))
+          .forEach(this::add);
     }
   }
 

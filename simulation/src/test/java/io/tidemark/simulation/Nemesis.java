@@ -1,11 +1,11 @@
 package io.tidemark.simulation;
 
-import io.tidemark.types.NodeId;
-import io.tidemark.protocol.NodeVerb;
 import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.fakes.SimulatedNetwork;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
+import io.tidemark.protocol.NodeVerb;
+import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,12 +24,12 @@ final class Nemesis {
   private final Simulation simulation;
   private final RandomGenerator random;
   private final Bank bank;
- private final SimulatedCluster cluster;
+  private final SimulatedCluster cluster;
   private final SimulatedNode unlucky;
   private final List<SimulatedDisk.Image> oldDisks = new ArrayList<>();
   private final List<String> history = new ArrayList<>();
   private boolean stopped;
- private int changesDone;
+  private int changesDone;
   private Duration diskFullUntil = Duration.ZERO;
 
   private enum Fault {
@@ -44,7 +44,12 @@ final class Nemesis {
     REORDERING,
     SLOW_NODE,
     CLOCK_JUMP,
-    LOG_DOWN, STOP, DRAIN, REMOVE, CHANGE_COORDINATORS, WIPED_DISK,
+    LOG_DOWN,
+    STOP,
+    DRAIN,
+    REMOVE,
+    CHANGE_COORDINATORS,
+    WIPED_DISK,
     OLD_DISK,
     DAMAGED_DISK,
     FULL_DISK,
@@ -54,7 +59,8 @@ final class Nemesis {
   Nemesis(Simulation simulation, SimulatedCluster cluster, Bank bank) {
     this.simulation = simulation;
     this.random = simulation.random();
-    this.bank = bank; this.cluster = cluster;
+    this.bank = bank;
+    this.cluster = cluster;
     this.unlucky = anyNode();
   }
 
@@ -64,9 +70,11 @@ final class Nemesis {
   }
 
   /** Returns how many commands on nodes were carried out, not counting those that undo others. */
- int changesDone() { return changesDone; }
+  int changesDone() {
+    return changesDone;
+  }
 
- boolean wasDiskFullLately() {
+  boolean wasDiskFullLately() {
     return simulation.now().compareTo(diskFullUntil) < 0;
   }
 
@@ -123,16 +131,22 @@ final class Nemesis {
         undo = () -> bank.logs.get("cheques").setReachable(true);
       }
       case STOP -> ifRunning(victim, cluster::stop);
- case DRAIN, REMOVE -> {
- administer(fault == Fault.DRAIN ? NodeVerb.DRAIN_NODES : NodeVerb.REMOVE_NODES, List.of(victim.id()));
- simulation.schedule(length.multipliedBy(3), () -> administer(NodeVerb.ADD_NODES, List.of(victim.id())));
- }
- case CHANGE_COORDINATORS -> {
- List<NodeId> nodes = new ArrayList<>(simulation.nodes().stream().map(SimulatedNode::id).toList());
- Collections.shuffle(nodes, random);
- administer(NodeVerb.SET_COORDINATORS, nodes.subList(0, nodes.size() >= 5 && random.nextBoolean() ? 5 : 3));
- }
- case WIPED_DISK -> swapDisk(SimulatedDisk::wipe);
+      case DRAIN, REMOVE -> {
+        administer(
+            fault == Fault.DRAIN ? NodeVerb.DRAIN_NODES : NodeVerb.REMOVE_NODES,
+            List.of(victim.id()));
+        simulation.schedule(
+            length.multipliedBy(3), () -> administer(NodeVerb.ADD_NODES, List.of(victim.id())));
+      }
+      case CHANGE_COORDINATORS -> {
+        List<NodeId> nodes =
+            new ArrayList<>(simulation.nodes().stream().map(SimulatedNode::id).toList());
+        Collections.shuffle(nodes, random);
+        administer(
+            NodeVerb.SET_COORDINATORS,
+            nodes.subList(0, nodes.size() >= 5 && random.nextBoolean() ? 5 : 3));
+      }
+      case WIPED_DISK -> swapDisk(SimulatedDisk::wipe);
       case OLD_DISK ->
           swapDisk(disk -> disk.restore(oldDisks.get(random.nextInt(oldDisks.size()))));
       case DAMAGED_DISK -> swapDisk(disk -> disk.flipRandomByte(_ -> true));
@@ -148,14 +162,18 @@ final class Nemesis {
   }
 
   /** The command may be refused, overruled or lost. */
- private void administer(NodeVerb verb, List<NodeId> nodes) {
- Session session = cluster.anySession();
- if (session != null) {
- var _ = session.cluster().administer(verb.name(), List.copyOf(nodes)).thenRun(() -> changesDone += verb == NodeVerb.ADD_NODES ? 0 : 1);
- }
- }
+  private void administer(NodeVerb verb, List<NodeId> nodes) {
+    Session session = cluster.anySession();
+    if (session != null) {
+      var _ =
+          session
+              .cluster()
+              .administer(verb.name(), List.copyOf(nodes))
+              .thenRun(() -> changesDone += verb == NodeVerb.ADD_NODES ? 0 : 1);
+    }
+  }
 
- private void disturbNetwork(Fault fault, SimulatedNode node) {
+  private void disturbNetwork(Fault fault, SimulatedNode node) {
     SimulatedNetwork network = simulation.network();
     switch (fault) {
       case ISOLATE ->

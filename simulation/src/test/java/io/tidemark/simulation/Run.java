@@ -1,10 +1,10 @@
 package io.tidemark.simulation;
 
-import io.tidemark.types.NodeId;
-import io.tidemark.protocol.NodeVerb;
 import io.tidemark.client.Snapshot;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
+import io.tidemark.protocol.NodeVerb;
+import io.tidemark.types.NodeId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
@@ -32,7 +32,8 @@ final class Run {
   record Summary(
       int epochsChecked,
       int writesConfirmed,
-      int versionsServed, int nodeChanges,
+      int versionsServed,
+      int nodeChanges,
       List<String> faults,
       Duration took) {}
 
@@ -81,7 +82,7 @@ final class Run {
     nemesis.heal();
     simulation.runFor(Duration.ofSeconds(7));
     clients.stop();
- putAllNodesBack();
+    putAllNodesBack();
     bank.logs.forEach((source, log) ->
         IntStream.range(0, log.ends().length)
             .forEach(partition ->
@@ -117,19 +118,22 @@ final class Run {
     return new Summary(
         referee.epochsChecked(),
         referee.notesConfirmed(),
-        referee.versions.servedCount(), nemesis.changesDone(),
+        referee.versions.servedCount(),
+        nemesis.changesDone(),
         nemesis.history(),
         simulation.now());
   }
 
   private void putAllNodesBack() {
- List<NodeId> all = simulation.nodes().stream().map(SimulatedNode::id).toList();
- simulation.await("nodes that are stopping", RECOVERS_WITHIN, cluster::allRun);
- await("all nodes to be in service", session().cluster().administer(NodeVerb.ADD_NODES.name(), all));
- simulation.await("nodes that were removed", RECOVERS_WITHIN, cluster::allRun);
- }
+    List<NodeId> all = simulation.nodes().stream().map(SimulatedNode::id).toList();
+    simulation.await("nodes that are stopping", RECOVERS_WITHIN, cluster::allRun);
+    await(
+        "all nodes to be in service",
+        session().cluster().administer(NodeVerb.ADD_NODES.name(), all));
+    simulation.await("nodes that were removed", RECOVERS_WITHIN, cluster::allRun);
+  }
 
- private Session session() {
+  private Session session() {
     return cluster.anySession();
   }
 

@@ -1,21 +1,20 @@
 package io.tidemark.simulation;
 
-import io.tidemark.server.node.Attendance;
-import java.time.Duration;
-import java.util.HashMap;
-import io.tidemark.runtime.Platform;
-import io.tidemark.protocol.Grid;
 import io.tidemark.consensus.ReplicatedLogs;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.protocol.Grid;
 import io.tidemark.protocol.Role;
+import io.tidemark.runtime.Platform;
+import io.tidemark.server.node.Attendance;
 import io.tidemark.server.node.NodeConfig;
 import io.tidemark.server.node.Roles;
 import io.tidemark.types.NodeId;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,8 +28,8 @@ final class SimulatedCluster {
   private static final int COORDINATORS = 3;
 
   private final Simulation simulation;
- private final Map<NodeId, Platform> stopping = new HashMap<>();
- private final Map<NodeId, Attendance> attendances = new HashMap<>();
+  private final Map<NodeId, Platform> stopping = new HashMap<>();
+  private final Map<NodeId, Attendance> attendances = new HashMap<>();
   private final SortedMap<NodeId, Session> sessions = new TreeMap<>();
 
   /**
@@ -87,10 +86,7 @@ final class SimulatedCluster {
               shape.perMachine() > 1 ? nodes - COORDINATORS : nodes,
               shape.groupedFrom(),
               null);
-      SimulatedNode node =
-          simulation.addNode(
-              name,
-              platform -> start(config, platform, logs));
+      SimulatedNode node = simulation.addNode(name, platform -> start(config, platform, logs));
       if (coordinates) {
         ReplicatedLogs.create(node.disk().root(), List.copyOf(coordinators.keySet()));
       }
@@ -99,30 +95,54 @@ final class SimulatedCluster {
   }
 
   /** Stops the node as SIGTERM does, and starts it again as a service manager would. */
- void stop(SimulatedNode node) {
- Platform process = node.platform();
- stopping.put(node.id(), process);
- var _ = attendances.get(node.id()).leave().thenRun(() -> simulation.schedule(Duration.ZERO, () -> {
-   if (node.isRunning() && node.platform() == process) {
-     node.kill();
-     simulation.schedule(Duration.ofMillis(simulation.random().nextInt(3000)), () -> { if (!node.isRunning()) { node.start(); } });
-   }
- }));
- }
+  void stop(SimulatedNode node) {
+    Platform process = node.platform();
+    stopping.put(node.id(), process);
+    var _ =
+        attendances
+            .get(node.id())
+            .leave()
+            .thenRun(() ->
+                simulation.schedule(
+                    Duration.ZERO,
+                    () -> {
+                      if (node.isRunning() && node.platform().equals(process)) {
+                        node.kill();
+                        simulation.schedule(
+                            Duration.ofMillis(simulation.random().nextInt(3000)),
+                            () -> {
+                              if (!node.isRunning()) {
+                                node.start();
+                              }
+                            });
+                      }
+                    }));
+  }
 
- /** Returns whether all nodes run, and none is about to stop. */
- boolean allRun() {
- return simulation.nodes().stream().allMatch(node -> node.isRunning() && node.platform() != stopping.get(node.id()));
- }
+  /** Returns whether all nodes run, and none is about to stop. */
+  boolean allRun() {
+    return simulation.nodes().stream()
+        .allMatch(node -> node.isRunning() && !node.platform().equals(stopping.get(node.id())));
+  }
 
- private void start(NodeConfig config, Platform platform, Map<String, EventLog> logs) {
- Attendance attendance = new Attendance(platform, config);
- attendances.put(config.name(), attendance);
- Roles.start(config, platform, new LogConnectors(logs, platform.clock()), attendance).ifPresent(gateway -> sessions.put(config.name(), new Session(gateway, platform.newLoop("session"))));
- var _ = attendance.removed().thenRun(() -> stop(simulation.nodes().stream().filter(node -> node.id().equals(config.name())).findAny().orElseThrow()));
- }
+  private void start(NodeConfig config, Platform platform, Map<String, EventLog> logs) {
+    Attendance attendance = new Attendance(platform, config);
+    attendances.put(config.name(), attendance);
+    Roles.start(config, platform, new LogConnectors(logs, platform.clock()), attendance)
+        .ifPresent(gateway ->
+            sessions.put(config.name(), new Session(gateway, platform.newLoop("session"))));
+    var _ =
+        attendance
+            .removed()
+            .thenRun(() ->
+                stop(
+                    simulation.nodes().stream()
+                        .filter(node -> node.id().equals(config.name()))
+                        .findAny()
+                        .orElseThrow()));
+  }
 
- /** Returns the session of the node's latest process, or null if that does not run now. */
+  /** Returns the session of the node's latest process, or null if that does not run now. */
   Session sessionOn(SimulatedNode node) {
     return node.isRunning() && !node.isPaused() ? sessions.get(node.id()) : null;
   }

@@ -74,14 +74,20 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Grows or shrinks the cluster while it runs. */
- public void resize(int nodes) { up("--nodes=" + nodes); }
+  public void resize(int nodes) {
+    up("--nodes=" + nodes);
+  }
 
- /** Stops and starts one node after the other. */
- public void restartInTurn() { run("restart"); }
+  /** Stops and starts one node after the other. */
+  public void restartInTurn() {
+    run("restart");
+  }
 
- private void up(String... arguments) { run("up", arguments); }
+  private void up(String... arguments) {
+    run("up", arguments);
+  }
 
- private void run(String verb, String... arguments) {
+  private void run(String verb, String... arguments) {
     ProcessBuilder call = command(verb, arguments);
     if (!options.cpus().isEmpty()) {
       call.command().addAll(0, List.of("taskset", "-c", options.cpus()));

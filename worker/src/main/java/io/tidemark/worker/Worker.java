@@ -1,6 +1,5 @@
 package io.tidemark.worker;
 
-import io.tidemark.protocol.Roster;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -8,6 +7,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
+import io.tidemark.protocol.Roster;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;
@@ -104,8 +104,9 @@ public final class Worker {
     control = platform.newLoop("worker");
     copyLoop = platform.newLoop("copy");
     Utilisation utilisation = new Utilisation(platform.clock());
- uplink = new Uplink(platform, control, () -> settings.roster().get().coordinators());
- reports = new StatusReports(platform.clock(), control, uplink, settings, utilisation, this::standing);
+    uplink = new Uplink(platform, control, () -> settings.roster().get().coordinators());
+    reports =
+        new StatusReports(platform.clock(), control, uplink, settings, utilisation, this::standing);
     lanes =
         IntStream.range(0, settings.lanes())
             .mapToObj(i ->

@@ -1,11 +1,11 @@
 package io.tidemark.bench.elastic;
 
-import java.util.concurrent.Callable;
-import java.time.Duration;
 import io.tidemark.bench.marrowgate.MainJob;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Command;
 
 /** The command line of the benchmark of growing and shrinking. */
 @Command(
@@ -14,13 +14,20 @@ import picocli.CommandLine.Command;
       "Runs the main job while the workers are doubled and halved again, and checks its answers.",
       "With --gateways it tells you when to start the new workers."
     },
-    footer = "Exits with 1 if an answer was wrong, a query failed, the tables fell more than 2 s behind, or the changes did not end in time.",
+    footer =
+        "Exits with 1 if an answer was wrong, a query failed, the tables fell more than 2 s behind, or the changes did not end in time.",
     sortOptions = false)
 public final class ElasticCommand implements Callable<Integer> {
-  @Option(names = "--hold", paramLabel = "SECONDS", description = "How long to run at each size before the next change. Default: 10.")
+  @Option(
+      names = "--hold",
+      paramLabel = "SECONDS",
+      description = "How long to run at each size before the next change. Default: 10.")
   private int holdSeconds = 10;
 
-  @Option(names = "--remove-old", description = "Halves by removing the first workers rather than the new ones. They must have no other role.")
+  @Option(
+      names = "--remove-old",
+      description =
+          "Halves by removing the first workers rather than the new ones. They must have no other role.")
   private boolean removeOld;
 
   @Mixin private MainJob job = new MainJob();

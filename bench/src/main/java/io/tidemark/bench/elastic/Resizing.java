@@ -1,25 +1,28 @@
 package io.tidemark.bench.elastic;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.EnumMap;
-import java.time.Instant;
-import java.util.List;
-import io.tidemark.testkit.LocalCluster;
-import java.util.Locale;
-import java.util.Map;
-import io.tidemark.bench.failover.Meter;
-import org.jspecify.annotations.Nullable;
-import java.sql.SQLException;
-import io.tidemark.connectors.marketplace.Schedule;
-import io.tidemark.bench.watch.Sighting;
-import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
-import io.tidemark.bench.wire.Gateway;
+
+import io.tidemark.bench.failover.Meter;
 import io.tidemark.bench.failover.Second;
 import io.tidemark.bench.marrowgate.Scenario;
+import io.tidemark.bench.watch.Sighting;
+import io.tidemark.bench.wire.Gateway;
+import io.tidemark.connectors.marketplace.Schedule;
+import io.tidemark.testkit.LocalCluster;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Doubles the workers after the warm-up, halves them again, and keeps what clients saw meanwhile. */
+/**
+ * Doubles the workers after the warm-up, halves them again, and keeps what clients saw meanwhile.
+ */
 final class Resizing implements Scenario {
   private static final Duration POLL = Duration.ofMillis(500);
 
@@ -78,7 +81,9 @@ final class Resizing implements Scenario {
   boolean wentUnnoticed() {
     return seconds.containsKey(Phase.HALVED)
         && meter.lateFailures().isEmpty()
-        && seconds.values().stream().flatMap(List::stream).noneMatch(seen -> seen.isStale() || !seen.failures().isEmpty());
+        && seconds.values().stream()
+            .flatMap(List::stream)
+            .noneMatch(seen -> seen.isStale() || !seen.failures().isEmpty());
   }
 
   List<String> report() {
@@ -86,18 +91,26 @@ final class Resizing implements Scenario {
     lines.add("phase     seconds  worst lag ms  worst stall ms  longest query ms  failed queries");
     seconds.forEach((each, seen) ->
         lines.add(
-            String.format(Locale.ROOT, "%-9s %7d %13d %15d %17d %15d",
+            String.format(
+                Locale.ROOT,
+                "%-9s %7d %13d %15d %17d %15d",
                 each.name().toLowerCase(Locale.ROOT),
                 seen.size(),
                 worst(seen, Second::lagMillis),
                 worst(seen, Second::stallMillis),
                 worst(seen, Second::waitMillis),
-                seen.stream().flatMap(one -> one.failures().values().stream()).mapToLong(Long::longValue).sum())));
+                seen.stream()
+                    .flatMap(one -> one.failures().values().stream())
+                    .mapToLong(Long::longValue)
+                    .sum())));
     if (!meter.lateFailures().isEmpty()) {
       lines.add("Failed or unanswered at the end: " + meter.lateFailures());
     }
     if (!seconds.containsKey(Phase.HALVED)) {
-      lines.add(failure == null ? "The changes did not end in time; raise --seconds" : "A change failed: " + failure);
+      lines.add(
+          failure == null
+              ? "The changes did not end in time; raise --seconds"
+              : "A change failed: " + failure);
     }
     return lines;
   }
@@ -120,7 +133,8 @@ final class Resizing implements Scenario {
       enter(Phase.DOUBLED);
       Thread.sleep(hold);
       enter(Phase.HALVING);
-      workforce.remove(workforce.names().stream().filter(name -> old.contains(name) == removeOld).toList());
+      workforce.remove(
+          workforce.names().stream().filter(name -> old.contains(name) == removeOld).toList());
       awaitEven(workforce, old.size());
       enter(Phase.HALVED);
     } catch (SQLException | InterruptedException | RuntimeException e) {
@@ -133,7 +147,8 @@ final class Resizing implements Scenario {
     System.out.println(Instant.now() + "  " + next.name().toLowerCase(Locale.ROOT));
   }
 
-  private static void awaitEven(Workforce workforce, int workers) throws SQLException, InterruptedException {
+  private static void awaitEven(Workforce workforce, int workers)
+      throws SQLException, InterruptedException {
     while (!workforce.isEven(workers)) {
       Thread.sleep(POLL);
     }

@@ -1,14 +1,14 @@
 package io.tidemark.bench.elastic;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.List;
-import java.sql.SQLException;
 import io.tidemark.bench.wire.Gateway;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A cluster's workers, as an operator sees and commands them. */
 final class Workforce implements AutoCloseable {
@@ -29,11 +29,14 @@ final class Workforce implements AutoCloseable {
     return workers().stream().map(Worker::name).toList();
   }
 
-  /** Returns whether there are this many workers, with all their copies and a fair share of leads. */
+  /**
+   * Returns whether there are this many workers, with all their copies and a fair share of leads.
+   */
   boolean isEven(int count) throws SQLException {
     List<Worker> workers = workers();
     double mean = workers.stream().mapToInt(Worker::led).average().orElse(0);
-    return workers.size() == count && workers.stream().allMatch(worker -> worker.up && worker.led >= FAIR_SHARE * mean);
+    return workers.size() == count
+        && workers.stream().allMatch(worker -> worker.up && worker.led >= FAIR_SHARE * mean);
   }
 
   void remove(List<String> names) throws SQLException {
@@ -51,7 +54,9 @@ final class Workforce implements AutoCloseable {
   private List<Worker> workers() throws SQLException {
     List<Worker> workers = new ArrayList<>();
     try (Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery("SELECT name, state = 'up', shards_led FROM tidemark.nodes WHERE roles LIKE '%worker%'")) {
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT name, state = 'up', shards_led FROM tidemark.nodes WHERE roles LIKE '%worker%'")) {
       while (rows.next()) {
         workers.add(new Worker(rows.getString(1), rows.getBoolean(2), rows.getInt(3)));
       }

@@ -1,9 +1,10 @@
 package io.tidemark.consensus.log;
 
+import io.tidemark.types.NodeId;
 import java.util.Collections;
 import java.util.List;
-import io.tidemark.types.NodeId;
 import java.util.SortedMap;
+
 /**
  * A stretch of the log with fixed voters. Each era is a Raft group of its own, and starts from the
  * state at the entry that ended the one before.

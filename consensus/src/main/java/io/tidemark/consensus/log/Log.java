@@ -8,12 +8,12 @@ import java.util.List;
 public final class Log {
   private final List<Entry> entries;
   private Snapshot snapshot;
- private boolean ending;
+  private boolean ending;
 
   public Log(History history) {
     snapshot = history.snapshot();
     entries = new ArrayList<>(history.entries());
- ending = endsEra(entries);
+    ending = endsEra(entries);
   }
 
   public History history() {
@@ -32,9 +32,11 @@ public final class Log {
   }
 
   /** Returns whether an entry, committed or not, ends the era. */
- public boolean isEnding() { return ending; }
+  public boolean isEnding() {
+    return ending;
+  }
 
- List<Entry> entriesFrom(long index) {
+  List<Entry> entriesFrom(long index) {
     return List.copyOf(entries.subList(offsetOf(index), entries.size()));
   }
 
@@ -47,7 +49,7 @@ public final class Log {
       }
       entries.add(entry);
     }
- ending = endsEra(ending ? entries : replacements);
+    ending = endsEra(ending ? entries : replacements);
   }
 
   /**
@@ -58,12 +60,14 @@ public final class Log {
     boolean continued = index <= end().index() && positionAt(index).equals(newer.position());
     entries.subList(0, continued ? offsetOf(index + 1) : entries.size()).clear();
     snapshot = newer;
- ending = ending && endsEra(entries);
+    ending = ending && endsEra(entries);
   }
 
-  private static boolean endsEra(List<Entry> entries) { return entries.stream().anyMatch(entry -> entry.operation() instanceof Operation.EndEra); }
+  private static boolean endsEra(List<Entry> entries) {
+    return entries.stream().anyMatch(entry -> entry.operation() instanceof Operation.EndEra);
+  }
 
- private int offsetOf(long index) {
+  private int offsetOf(long index) {
     return Math.clamp(index - snapshot.position().index() - 1, 0, entries.size());
   }
 }

@@ -32,7 +32,7 @@ public final class LogFile {
   private Disk.@Nullable File appender;
 
   /** Takes the voters that the cluster was created with, for a disk that names none. */
- public LogFile(Disk dataFolder, List<NodeId> voters) {
+  public LogFile(Disk dataFolder, List<NodeId> voters) {
     folder = dataFolder.folder(FOLDER);
     first = Era.first(voters);
   }
@@ -55,7 +55,10 @@ public final class LogFile {
     Image image = Codec.decode(scan.bodies().getFirst(), Image.class);
     if (image.era().number() == 1 && !image.era().voters().equals(first.voters())) {
       throw new IllegalStateException(
-          "this cluster was created with the coordinators " + image.era().voters() + ", not " + first.voters());
+          "this cluster was created with the coordinators "
+              + image.era().voters()
+              + ", not "
+              + first.voters());
     }
     int term = image.term();
     var log = new Log(image.history());
@@ -64,7 +67,8 @@ public final class LogFile {
       term = update.term();
       log.replaceFrom(update.fromIndex(), update.entries());
     }
-    return new Contents(scan.damaged() ? Condition.DAMAGED : Condition.INTACT, image.era(), term, log.history());
+    return new Contents(
+        scan.damaged() ? Condition.DAMAGED : Condition.INTACT, image.era(), term, log.history());
   }
 
   /** Replaces the file, atomically and durably. */

@@ -27,12 +27,12 @@ public final class LogStore {
   private final Loop loop;
   private final Loop diskLoop;
   private final Log log;
- private final Era era;
+  private final Era era;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private Consumer<Position> onSync = _ -> {};
   private Runnable onEnding = () -> {};
- private boolean closed;
- private int term;
+  private boolean closed;
+  private int term;
   private long changes;
   private long durableChanges;
   private long firstUnwrittenIndex;
@@ -46,7 +46,7 @@ public final class LogStore {
     this.loop = loop;
     this.diskLoop = diskLoop;
     this.era = era;
-this.term = term;
+    this.term = term;
     log = new Log(history);
     changed();
   }
@@ -70,7 +70,9 @@ this.term = term;
   public void replaceFrom(long index, List<Entry> entries) {
     log.replaceFrom(index, entries);
     firstUnwrittenIndex = Math.min(firstUnwrittenIndex, index);
- if (log.isEnding()) { onEnding.run(); }
+    if (log.isEnding()) {
+      onEnding.run();
+    }
     changed();
   }
 
@@ -99,12 +101,16 @@ this.term = term;
   }
 
   /** Tells the listener of an entry that ends the era, before that entry can be durable. */
- public void onEnding(Runnable listener) { onEnding = listener; }
+  public void onEnding(Runnable listener) {
+    onEnding = listener;
+  }
 
- /** Starts no more writes and runs no more actions, so that another store can have the file. */
- public void close() { closed = true; }
+  /** Starts no more writes and runs no more actions, so that another store can have the file. */
+  public void close() {
+    closed = true;
+  }
 
- /** Returns why the last write failed, if it did. */
+  /** Returns why the last write failed, if it did. */
   public Optional<String> failure() {
     return Optional.ofNullable(failure);
   }
@@ -118,7 +124,10 @@ this.term = term;
     }
   }
 
-  private void write() { if (closed) { return; }
+  private void write() {
+    if (closed) {
+      return;
+    }
     Runnable write = nextWrite();
     long covered = changes;
     Position end = log.end();
@@ -145,8 +154,11 @@ this.term = term;
     return () -> file.append(update);
   }
 
-  private void written(long covered, Position end) { if (closed) { return; }
- if (failure != null) {
+  private void written(long covered, Position end) {
+    if (closed) {
+      return;
+    }
+    if (failure != null) {
       LOG.info("The coordinators' log can be written again");
       failure = null;
     }

@@ -1,8 +1,8 @@
 package io.tidemark.consensus.log;
 
-import java.util.SortedMap;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.NodeId;
+import java.util.SortedMap;
 
 /** What a log entry asks for. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -16,6 +16,6 @@ public sealed interface Operation {
   /** Shows, by being committed, that a quorum works without this run of a restarted voter. */
   record Admit(NodeId voter, long run) implements Operation {}
 
- /** Passes the log on to the voters of the next era. Entries after it count for nothing. */
- record EndEra(SortedMap<NodeId, Era.Seat> seats) implements Operation {}
+  /** Passes the log on to the voters of the next era. Entries after it count for nothing. */
+  record EndEra(SortedMap<NodeId, Era.Seat> seats) implements Operation {}
 }

@@ -1,11 +1,11 @@
 package io.tidemark.consensus.raft;
 
-import io.tidemark.consensus.wire.Voters;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.HeartbeatTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.impl.task.PreVoteTimeoutTask;
+import io.tidemark.consensus.wire.Voters;
 import io.tidemark.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -17,23 +17,27 @@ import java.util.random.RandomGenerator;
  */
 final class LoopExecutor implements RaftNodeExecutor {
   private final Loop loop;
- private final Voters voters;
+  private final Voters voters;
   private final RandomGenerator random;
   private final Runnable onCandidacy;
 
   LoopExecutor(Loop loop, Voters voters, RandomGenerator random, Runnable onCandidacy) {
-    this.loop = loop; this.voters = voters;
+    this.loop = loop;
+    this.voters = voters;
     this.random = random;
     this.onCandidacy = onCandidacy;
   }
 
   @Override
-  public void execute(Runnable task) { loop.execute(withinEra(task)); }
+  public void execute(Runnable task) {
+    loop.execute(withinEra(task));
+  }
 
   @Override
   public void submit(Runnable task) {
     // A flush task would count the leader's own entries as durable before they are.
-    if (!(task instanceof FlushTask)) { execute(task);
+    if (!(task instanceof FlushTask)) {
+      execute(task);
     }
   }
 
@@ -44,8 +48,17 @@ final class LoopExecutor implements RaftNodeExecutor {
       case LeaderElectionTimeoutTask _ -> onCandidacy.run();
       // Voters that started together would otherwise stand for election at the same moment.
       case PreVoteTimeoutTask _, HeartbeatTask _ ->
-          loop.schedule(Duration.ofNanos(random.nextLong(nanos / 2, nanos * 3 / 2)), withinEra(task));
-      default -> loop.schedule(Duration.ofNanos(nanos), withinEra(task)); } }
+          loop.schedule(
+              Duration.ofNanos(random.nextLong(nanos / 2, nanos * 3 / 2)), withinEra(task));
+      default -> loop.schedule(Duration.ofNanos(nanos), withinEra(task));
+    }
+  }
 
- private Runnable withinEra(Runnable task) { return () -> { if (!voters.hasLeft()) { task.run(); } }; }
+  private Runnable withinEra(Runnable task) {
+    return () -> {
+      if (!voters.hasLeft()) {
+        task.run();
+      }
+    };
+  }
 }

@@ -18,8 +18,8 @@ import io.tidemark.consensus.wire.Voters;
 import java.util.List;
 
 /**
- * Converts logs to and from MicroRaft's objects. A snapshot is one chunk, and the members of
- * an era never change.
+ * Converts logs to and from MicroRaft's objects. A snapshot is one chunk, and the members of an era
+ * never change.
  */
 final class Models {
   static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();

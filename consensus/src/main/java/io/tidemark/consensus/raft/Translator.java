@@ -50,7 +50,10 @@ final class Translator {
       case PreVoteResponse response -> new Message.PreVote(term, response.isGranted());
       case VoteRequest request ->
           new Message.AskVote(
-              term, new Position(request.getLastLogTerm(), request.getLastLogIndex()), run, !request.isSticky());
+              term,
+              new Position(request.getLastLogTerm(), request.getLastLogIndex()),
+              run,
+              !request.isSticky());
       case VoteResponse response ->
           new Message.Vote(term, response.isGranted(), requireNonNull(candidateRuns.get(to)));
       case AppendEntriesRequest request ->
@@ -115,8 +118,15 @@ final class Translator {
               .setGranted(granted && candidateRun == run)
               .build();
       case Message.TakeOver(int term, Position end) ->
- FACTORY.createTriggerLeaderElectionRequestBuilder().setGroupId(GROUP).setSender(sender).setTerm(term).setLastLogTerm(end.term()).setLastLogIndex(end.index()).build();
- case Message.Append append -> fromWire(sender, append);
+          FACTORY
+              .createTriggerLeaderElectionRequestBuilder()
+              .setGroupId(GROUP)
+              .setSender(sender)
+              .setTerm(term)
+              .setLastLogTerm(end.term())
+              .setLastLogIndex(end.index())
+              .build();
+      case Message.Append append -> fromWire(sender, append);
       case Message.Appended(int term, long sequence, long lastIndex) ->
           FACTORY
               .createAppendEntriesSuccessResponseBuilder()

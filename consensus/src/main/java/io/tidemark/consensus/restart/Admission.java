@@ -71,7 +71,10 @@ public final class Admission {
     reports.put(voters.self(), condition);
   }
 
-  public void start() { if (voters.era().isFounder(voters.self(), voters.run())) { finish("it was running before these coordinators took over"); }
+  public void start() {
+    if (voters.era().isFounder(voters.self(), voters.run())) {
+      finish("it was running before these coordinators took over");
+    }
     tick();
   }
 
@@ -98,7 +101,9 @@ public final class Admission {
 
   private void tick() {
     finishIfAllReported();
-    if (done || voters.hasLeft()) { return; }
+    if (done || voters.hasLeft()) {
+      return;
+    }
     if (++ticks % TICKS_PER_ROUND == 0) {
       logWait();
       reports.keySet().retainAll(List.of(voters.self()));

@@ -1,7 +1,7 @@
 package io.tidemark.consensus.wire;
 
-import io.tidemark.consensus.log.Era;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.consensus.log.Era;
 import io.tidemark.runtime.Channel;
 
 /** All that travels on {@link Channel#RAFT}. A message counts only within its sender's era. */

@@ -10,7 +10,9 @@ import io.tidemark.types.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What the voters of one era say to each other. A run is a random number that names one process. */
+/**
+ * What the voters of one era say to each other. A run is a random number that names one process.
+ */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Message {
   /** From a restarted voter, whose best log so far ends at a position, to all others. */
@@ -46,10 +48,10 @@ public sealed interface Message {
   record PreVote(int term, boolean granted) implements Raft {}
 
   /** Asks for a vote. One that was {@code invited} gets it although the leader is alive. */
- record AskVote(int term, Position end, long candidateRun, boolean invited) implements Raft {}
+  record AskVote(int term, Position end, long candidateRun, boolean invited) implements Raft {}
 
- /** From the leader: has a follower whose log ends here stand for election at once. */
- record TakeOver(int term, Position end) implements Raft {}
+  /** From the leader: has a follower whose log ends here stand for election at once. */
+  record TakeOver(int term, Position end) implements Raft {}
 
   record Vote(int term, boolean granted, long candidateRun) implements Raft {}
 

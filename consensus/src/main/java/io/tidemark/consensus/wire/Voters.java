@@ -1,12 +1,13 @@
 package io.tidemark.consensus.wire;
 
-import io.tidemark.consensus.log.History;
-import io.tidemark.runtime.Channel;
 import io.tidemark.consensus.log.Condition;
 import io.tidemark.consensus.log.Era;
-import java.util.List;
+import io.tidemark.consensus.log.History;
+import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
+import java.util.List;
+
 /** The voters of one era, as one run of one of them reaches them. */
 public final class Voters {
   private final Era era;

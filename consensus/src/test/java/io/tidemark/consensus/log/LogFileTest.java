@@ -21,8 +21,10 @@ class LogFileTest {
 
   @BeforeEach
   void writeALogWhoseTailANewLeaderReplaced() {
-    file.rewrite( Era.first(VOTERS),
-        1, new History(new Snapshot(new Position(1, 4), new byte[] {7}), List.of(entry(1, 5))));
+    file.rewrite(
+        Era.first(VOTERS),
+        1,
+        new History(new Snapshot(new Position(1, 4), new byte[] {7}), List.of(entry(1, 5))));
     file.append(new LogFile.Update(1, 6, List.of(entry(1, 6), entry(1, 7))));
     lastBlockStart = (int) disk.usedBytes();
     file.append(new LogFile.Update(3, 6, List.of(entry(2, 6))));

@@ -1,24 +1,24 @@
 package io.tidemark.coordinator.membership;
 
-import java.util.ArrayList;
+import io.tidemark.consensus.ReplicatedLogs;
+import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.ClusterState;
-import io.tidemark.runtime.Codec;
-import java.util.Collections;
-import java.util.List;
 import io.tidemark.coordinator.state.LogRecord;
 import io.tidemark.coordinator.state.Membership;
-import io.tidemark.types.NodeId;
-import io.tidemark.protocol.Outcome;
-import io.tidemark.consensus.ReplicatedLogs;
-import io.tidemark.protocol.RequestId;
-import java.util.Set;
-import java.util.SortedMap;
-import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlState;
-import java.util.TreeMap;
-import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.Membership.Departure;
 import io.tidemark.protocol.Command.Administer;
+import io.tidemark.protocol.Outcome;
+import io.tidemark.protocol.RequestId;
+import io.tidemark.runtime.Codec;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Checks operators' commands on nodes, and says when each has been carried out. */
 public final class Administration {
@@ -29,7 +29,8 @@ public final class Administration {
   private final Workers workers;
   private final Departures departures;
 
-  public Administration(ClusterState state, Register register, Workers workers, Departures departures) {
+  public Administration(
+      ClusterState state, Register register, Workers workers, Departures departures) {
     this.state = state;
     this.register = register;
     this.workers = workers;
@@ -58,7 +59,8 @@ public final class Administration {
       case REMOVE_NODES -> removal(nodes);
       case REPLACE_NODE -> removal(nodes.subList(0, 1));
       case SET_COORDINATORS ->
-          outcome(wanted.coordinators().equals(sorted(nodes)), register.voters().equals(sorted(nodes)));
+          outcome(
+              wanted.coordinators().equals(sorted(nodes)), register.voters().equals(sorted(nodes)));
     };
   }
 
@@ -77,18 +79,22 @@ public final class Administration {
 
   private boolean holdNothing(List<NodeId> nodes) {
     Set<NodeId> drained = Set.copyOf(nodes);
-    return state.placement().shards().stream().allMatch(shard -> Collections.disjoint(drained, shard.holders()));
+    return state.placement().shards().stream()
+        .allMatch(shard -> Collections.disjoint(drained, shard.holders()));
   }
 
   private Membership.Change changeFor(Administer command) {
     List<NodeId> nodes = command.nodes();
     if (nodes.isEmpty() || Set.copyOf(nodes).size() < nodes.size()) {
-      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "name at least one node, and none twice");
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "name at least one node, and none twice");
     }
     return switch (command.verb()) {
       case ADD_NODES -> new Membership.Change(nodes, new TreeMap<>(), List.of());
-      case DRAIN_NODES -> new Membership.Change(List.of(), departing(nodes, Departure.DRAINED), List.of());
-      case REMOVE_NODES -> new Membership.Change(List.of(), departing(nodes, Departure.REMOVED), List.of());
+      case DRAIN_NODES ->
+          new Membership.Change(List.of(), departing(nodes, Departure.DRAINED), List.of());
+      case REMOVE_NODES ->
+          new Membership.Change(List.of(), departing(nodes, Departure.REMOVED), List.of());
       case SET_COORDINATORS -> new Membership.Change(List.of(), new TreeMap<>(), sorted(nodes));
       case REPLACE_NODE -> replacement(nodes);
     };
@@ -103,7 +109,8 @@ public final class Administration {
     requireRunning(heir);
     List<NodeId> coordinators = new ArrayList<>(coordinatorsOf(state.membership()));
     if (coordinators.contains(old) && coordinators.contains(heir)) {
-      throw refusal("%s is a coordinator already, so it cannot take the place of %s".formatted(heir, old));
+      throw refusal(
+          "%s is a coordinator already, so it cannot take the place of %s".formatted(heir, old));
     }
     return new Membership.Change(
         List.of(heir),
@@ -115,7 +122,8 @@ public final class Administration {
     SortedMap<NodeId, Departure> departing = new TreeMap<>();
     for (NodeId node : nodes) {
       if (!isKnown(node)) {
-        throw new SqlException(SqlState.UNDEFINED_OBJECT, "the cluster has no node \"%s\"".formatted(node));
+        throw new SqlException(
+            SqlState.UNDEFINED_OBJECT, "the cluster has no node \"%s\"".formatted(node));
       }
       departing.put(node, departures.isRemoved(node) ? Departure.REMOVED : departure);
     }
@@ -123,15 +131,19 @@ public final class Administration {
   }
 
   private void checkCoordinators(Membership next, Membership.Change change) {
-    if (!change.coordinators().isEmpty() && !ReplicatedLogs.COUNTS.contains(change.coordinators().size())) {
-      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "a cluster needs 1, 3 or 5 coordinators");
+    if (!change.coordinators().isEmpty()
+        && !ReplicatedLogs.COUNTS.contains(change.coordinators().size())) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "a cluster needs 1, 3 or 5 coordinators");
     }
     if (!change.coordinators().equals(register.voters())) {
       change.coordinators().forEach(this::requireRunning);
     }
     for (NodeId node : coordinatorsOf(next)) {
       if (next.isRemoved(node)) {
-        throw refusal("%s cannot be both removed and a coordinator; see replace_node and set_coordinators".formatted(node));
+        throw refusal(
+            "%s cannot be both removed and a coordinator; see replace_node and set_coordinators"
+                .formatted(node));
       }
     }
   }
@@ -143,7 +155,9 @@ public final class Administration {
     int copies = state.placement().shards().getFirst().homes().size();
     long remaining = workers.up().stream().filter(node -> !next.isDeparting(node)).count();
     if (remaining < copies) {
-      throw refusal("each shard has %d copies, and only %d running workers would remain; start another first".formatted(copies, remaining));
+      throw refusal(
+          "each shard has %d copies, and only %d running workers would remain; start another first"
+              .formatted(copies, remaining));
     }
   }
 

@@ -1,18 +1,17 @@
 package io.tidemark.coordinator.membership;
 
+import io.tidemark.coordinator.placement.Leavers;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.protocol.ShardPlacement;
+import io.tidemark.protocol.ToCoordinator.Presence;
 import io.tidemark.protocol.ToNode;
 import io.tidemark.runtime.Channel;
-import io.tidemark.coordinator.state.ClusterState;
-import java.util.HashSet;
-import io.tidemark.coordinator.placement.Leavers;
-import java.util.List;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import io.tidemark.protocol.ShardPlacement;
-import io.tidemark.protocol.ToNode;import java.util.function.LongFunction;
-
-import io.tidemark.protocol.ToCoordinator.Presence;
+import java.util.function.LongFunction;
 
 /** Tells the nodes that are stopping, or were removed, when the cluster can do without them. */
 public final class Departures implements Leavers {
@@ -53,7 +52,8 @@ public final class Departures implements Leavers {
   /** Returns whether a node that is stopping leads a shard that another could. */
   public boolean wantsHandover() {
     return !register.stopping().isEmpty()
-        && state.placement().shards().stream().anyMatch(shard -> isStopping(shard.leader()) && staying(shard) > 0);
+        && state.placement().shards().stream()
+            .anyMatch(shard -> isStopping(shard.leader()) && staying(shard) > 0);
   }
 
   public void answer() {

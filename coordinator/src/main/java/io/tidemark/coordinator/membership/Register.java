@@ -1,26 +1,26 @@
 package io.tidemark.coordinator.membership;
 
+import io.tidemark.consensus.ReplicatedLog;
+import io.tidemark.consensus.log.Era;
+import io.tidemark.protocol.Roster;
+import io.tidemark.protocol.ToCoordinator.CoordinatorStatus;
+import io.tidemark.protocol.ToCoordinator.Presence;
+import io.tidemark.protocol.ToNode;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.NodeId;
 import java.time.Duration;
-import io.tidemark.consensus.log.Era;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.tidemark.runtime.Network;
-import io.tidemark.types.NodeId;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import io.tidemark.runtime.Platform;
-import io.tidemark.consensus.ReplicatedLog;
-import io.tidemark.protocol.Roster;
 import java.util.SortedMap;
 import java.util.SortedSet;
-import io.tidemark.protocol.ToNode;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import io.tidemark.protocol.ToCoordinator.CoordinatorStatus;
-import io.tidemark.protocol.ToCoordinator.Presence;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a coordinator last heard of each node as a whole. It also tells the nodes who the
@@ -110,9 +110,11 @@ public final class Register {
 
   private void sendRoster(NodeId node) {
     Era era = log.era();
-    SortedMap<NodeId, String> addresses = new TreeMap<>(era.seats().isEmpty() ? firstAddresses : Map.of());
+    SortedMap<NodeId, String> addresses =
+        new TreeMap<>(era.seats().isEmpty() ? firstAddresses : Map.of());
     era.seats().forEach((voter, seat) -> addresses.put(voter, seat.address()));
-    network.send(node, Channel.MEMBERSHIP, new ToNode.Coordinators(Roster.of(era.number(), addresses)));
+    network.send(
+        node, Channel.MEMBERSHIP, new ToNode.Coordinators(Roster.of(era.number(), addresses)));
   }
 
   private <T> @Nullable T within(@Nullable Heard<T> heard, long nanos) {

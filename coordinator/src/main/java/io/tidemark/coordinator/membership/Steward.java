@@ -1,18 +1,18 @@
 package io.tidemark.coordinator.membership;
 
-import io.tidemark.runtime.Channel;
-import io.tidemark.coordinator.state.ClusterState;
-import io.tidemark.runtime.Codec;
-import io.tidemark.runtime.Network;
-import io.tidemark.types.NodeId;
-import java.util.Optional;
-import io.tidemark.runtime.Platform;
-import io.tidemark.protocol.Receipts;
 import io.tidemark.consensus.ReplicatedLog;
+import io.tidemark.coordinator.placement.Workers;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.protocol.Command;
+import io.tidemark.protocol.Receipts;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.ToGateway;
-import io.tidemark.coordinator.placement.Workers;
-import io.tidemark.protocol.Command;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.NodeId;
+import java.util.Optional;
 
 /** The leader's care of the nodes that come and go. */
 public final class Steward {
@@ -23,7 +23,12 @@ public final class Steward {
   private final Departures departures;
   private final Administration administration;
 
-  public Steward(Platform platform, ReplicatedLog log, ClusterState state, Workers workers, Register register) {
+  public Steward(
+      Platform platform,
+      ReplicatedLog log,
+      ClusterState state,
+      Workers workers,
+      Register register) {
     this.network = platform.network();
     this.log = log;
     this.state = state;
@@ -60,7 +65,8 @@ public final class Steward {
     if (receipts.isNew(id)) {
       log.append(Codec.encode(administration.decide(gateway, id, command)));
     } else if (receipts.outcomeOf(id) != null) {
-      network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, administration.progress(command)));
+      network.send(
+          gateway, Channel.GATEWAY, new ToGateway.Settled(id, administration.progress(command)));
     }
   }
 }

@@ -1,22 +1,23 @@
 package io.tidemark.coordinator.membership;
 
-import io.tidemark.runtime.Channel;
-import io.tidemark.runtime.Clock;
-import io.tidemark.coordinator.state.ClusterState;
-import java.util.Collections;
-import java.time.Duration;
-import io.tidemark.consensus.log.Era;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.tidemark.runtime.Network;
-import io.tidemark.types.NodeId;
-import io.tidemark.runtime.Platform;
 import io.tidemark.consensus.ReplicatedLog;
-import java.util.SortedMap;
+import io.tidemark.consensus.log.Era;
+import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToNode;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Passes the log on: to the coordinators that an operator has named, or to another leader because
  * this one is stopping. The leader first lets its epochs commit, so that nothing rolls back.
@@ -60,7 +61,8 @@ public final class Succession {
 
   /** Returns whether successors are ready. */
   public boolean isDue() {
-    return clock.nanos() - attemptNanos >= 3 * ATTEMPT_NANOS && (!seats().isEmpty() || !heirs().isEmpty());
+    return clock.nanos() - attemptNanos >= 3 * ATTEMPT_NANOS
+        && (!seats().isEmpty() || !heirs().isEmpty());
   }
 
   /** Tries to pass the log on, if that is due. Returns whether epochs should go on waiting. */

@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.placement;
 
 import io.tidemark.types.NodeId;
+
 /** The nodes that placement should do without. */
 public interface Leavers {
   /** Returns whether the node's process is about to end. It keeps its copies, for its return. */

@@ -28,7 +28,7 @@ final class Rehoming {
   private final Clock clock;
   private final Workers workers;
   private final Leavers leavers;
- private final Balance balance;
+  private final Balance balance;
   private final Map<NodeId, Long> downSinceNanos = new HashMap<>();
   private SortedMap<NodeId, Homes.Site> sites = new TreeMap<>();
   private final Set<NodeId> known = new HashSet<>();
@@ -41,7 +41,7 @@ final class Rehoming {
     this.clock = clock;
     this.workers = workers;
     this.leavers = leavers;
- this.balance = balance;
+    this.balance = balance;
     this.joinedNanos = clock.nanos();
   }
 
@@ -56,7 +56,8 @@ final class Rehoming {
     boolean awaited = false;
     for (NodeId node : copies.homeNodes()) {
       awaited |=
-          !workers.isUp(node) && !leavers.isDeparting(node)
+          !workers.isUp(node)
+              && !leavers.isDeparting(node)
               && clock.nanos() - downSinceNanos.computeIfAbsent(node, _ -> clock.nanos())
                   < patienceNanos;
     }
@@ -81,13 +82,17 @@ final class Rehoming {
   }
 
   /** Leaves out the workers that are to go, unless failures have left too few others. */
- private List<NodeId> usable(Placement placement) {
- List<NodeId> up = workers.up();
- List<NodeId> staying = up.stream().filter(node -> !leavers.isDeparting(node)).toList();
- return staying.size() >= placement.shards().getFirst().homes().size() ? staying : up.stream().filter(node -> !leavers.isRemoved(node) || placement.addresses().containsKey(node)).toList();
- }
+  private List<NodeId> usable(Placement placement) {
+    List<NodeId> up = workers.up();
+    List<NodeId> staying = up.stream().filter(node -> !leavers.isDeparting(node)).toList();
+    return staying.size() >= placement.shards().getFirst().homes().size()
+        ? staying
+        : up.stream()
+            .filter(node -> !leavers.isRemoved(node) || placement.addresses().containsKey(node))
+            .toList();
+  }
 
- private void observe(List<NodeId> usable) {
+  private void observe(List<NodeId> usable) {
     SortedMap<NodeId, Homes.Site> now = new TreeMap<>();
     for (NodeId node : usable) {
       WorkerStatus status = workers.status(node);

@@ -45,7 +45,7 @@ public final class Supervisor {
   private final Clock clock;
   private final Workers workers;
   private final Formation formation;
- private final Leavers leavers;
+  private final Leavers leavers;
   private final Probation probation;
   private final Balance balance;
   private final Rehoming rehoming;
@@ -63,10 +63,12 @@ public final class Supervisor {
    */
   public record Formation(int shards, int workers, int groupedFrom) {}
 
-  public Supervisor(Clock clock, Workers workers, Leavers leavers, Formation formation, Placement placement) {
+  public Supervisor(
+      Clock clock, Workers workers, Leavers leavers, Formation formation, Placement placement) {
     this.clock = clock;
     this.workers = workers;
-    this.formation = formation; this.leavers = leavers;
+    this.formation = formation;
+    this.leavers = leavers;
     this.probation = new Probation(clock);
     this.balance = new Balance(workers, placement);
     this.rehoming = new Rehoming(clock, workers, leavers, balance);
@@ -337,7 +339,10 @@ public final class Supervisor {
         .forEach(catchingUp::add);
     List<List<NodeId>> candidates = new ArrayList<>();
     for (ShardPlacement shard : shards) {
-      List<NodeId> fit = prefer(prefer(shard.inSync(), node -> !leavers.isStopping(node)), node -> !isOnProbation(node));
+      List<NodeId> fit =
+          prefer(
+              prefer(shard.inSync(), node -> !leavers.isStopping(node)),
+              node -> !isOnProbation(node));
       candidates.add(
           prefer(prefer(fit, node -> !catchingUp.contains(node)), shard.homes()::contains));
     }
@@ -368,13 +373,19 @@ public final class Supervisor {
     SortedMap<NodeId, String> addresses = new TreeMap<>(old.addresses());
     workers.up().forEach(node -> addresses.put(node, workers.status(node).address()));
     CopyIndex copies = index(old);
- addresses.keySet().removeIf(node -> leavers.isRemoved(node) && !copies.homeNodes().contains(node) && !copies.inSync().containsKey(node));
- return addresses;
+    addresses
+        .keySet()
+        .removeIf(node ->
+            leavers.isRemoved(node)
+                && !copies.homeNodes().contains(node)
+                && !copies.inSync().containsKey(node));
+    return addresses;
   }
 
   /** A node that is about to stop is relied on as little as one that has held commits back. */
- private boolean isOnProbation(NodeId node) {
-    return workers.isUp(node) && (leavers.isStopping(node) || probation.applies(node, incarnation(node)));
+  private boolean isOnProbation(NodeId node) {
+    return workers.isUp(node)
+        && (leavers.isStopping(node) || probation.applies(node, incarnation(node)));
   }
 
   private long incarnation(NodeId node) {

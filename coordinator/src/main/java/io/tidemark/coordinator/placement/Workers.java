@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.placement;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.Placement;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a coordinator last heard from each worker. None of it is durable. */
@@ -89,9 +89,12 @@ public final class Workers {
             last.lenientUntilNanos));
   }
 
-  public void forget(Predicate<NodeId> gone) { known.removeIf(gone); heard.keySet().retainAll(known); }
+  public void forget(Predicate<NodeId> gone) {
+    known.removeIf(gone);
+    heard.keySet().retainAll(known);
+  }
 
- public Set<NodeId> known() {
+  public Set<NodeId> known() {
     return known;
   }
 

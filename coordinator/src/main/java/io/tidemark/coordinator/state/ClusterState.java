@@ -39,13 +39,14 @@ public final class ClusterState {
   private final SortedMap<NodeId, SortedMap<Long, Receipts>> receipts;
   private Placements placements;
   private long placementAuthor;
- private Membership membership;
+  private Membership membership;
 
   /** A snapshot of the log. */
   record Image(
       int formatVersion,
       History.Image history,
-      LogRecord.Place placed, Membership membership,
+      LogRecord.Place placed,
+      Membership membership,
       SortedMap<RelationId, String> stoppedSources,
       SortedMap<RelationId, LogRecord.Submitted> builds,
       SortedMap<NodeId, SortedMap<Long, Receipts>> receipts) {}
@@ -63,7 +64,7 @@ public final class ClusterState {
     placements = new Placements(image.placed().change());
     placementAuthor = image.placed().author();
     membership = image.membership();
- stoppedSources = image.stoppedSources();
+    stoppedSources = image.stoppedSources();
     builds = image.builds();
     receipts = image.receipts();
   }
@@ -73,7 +74,8 @@ public final class ClusterState {
         new Image(
             FORMAT_VERSION,
             History.Image.EMPTY,
-            new LogRecord.Place(PlacementChange.between(Placement.NONE, Placement.NONE), 0), Membership.UNCHANGED,
+            new LogRecord.Place(PlacementChange.between(Placement.NONE, Placement.NONE), 0),
+            Membership.UNCHANGED,
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>()));
@@ -88,7 +90,8 @@ public final class ClusterState {
         new Image(
             FORMAT_VERSION,
             history.image(),
-            new LogRecord.Place(placements.whole(), placementAuthor), membership,
+            new LogRecord.Place(placements.whole(), placementAuthor),
+            membership,
             stoppedSources,
             builds,
             receipts));
@@ -102,9 +105,11 @@ public final class ClusterState {
     return placements.latest();
   }
 
-  public Membership membership() { return membership; }
+  public Membership membership() {
+    return membership;
+  }
 
- public Placements placements() {
+  public Placements placements() {
     return placements;
   }
 
@@ -141,12 +146,12 @@ public final class ClusterState {
         }
       }
       case LogRecord.Administered(NodeId gateway, RequestId id, var change, Outcome outcome) -> {
- if (receiptsOf(gateway, id).isNew(id)) {
- membership = change == null ? membership : membership.with(change);
- replies.add(settle(gateway, id, outcome));
- }
- }
- case LogRecord.FinishBuild finish -> finishBuild(finish, replies);
+        if (receiptsOf(gateway, id).isNew(id)) {
+          membership = change == null ? membership : membership.with(change);
+          replies.add(settle(gateway, id, outcome));
+        }
+      }
+      case LogRecord.FinishBuild finish -> finishBuild(finish, replies);
       case LogRecord.StopSource stop -> stoppedSources.putIfAbsent(stop.source(), stop.reason());
       case LogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
     }
@@ -186,7 +191,8 @@ public final class ClusterState {
           CommittedEpoch found = history.pinned(epoch);
           yield done(new ToGateway.Update(found, List.of(), history.catalogOf(found), List.of()));
         }
-        case Command.Report _, Command.Administer _ -> throw new InvariantViolation(request.command() + " was logged as it came");
+        case Command.Report _, Command.Administer _ ->
+            throw new InvariantViolation(request.command() + " was logged as it came");
       };
     } catch (SqlException e) {
       return Outcome.Failed.of(e);

@@ -42,9 +42,11 @@ public sealed interface LogRecord {
   record Submitted(NodeId gateway, RequestId id, Command command) implements LogRecord {}
 
   /** What the leader has made of a command on nodes: a change, or a refusal. */
- record Administered(NodeId gateway, RequestId id, Membership.@Nullable Change change, Outcome outcome) implements LogRecord {}
+  record Administered(
+      NodeId gateway, RequestId id, Membership.@Nullable Change change, Outcome outcome)
+      implements LogRecord {}
 
- /** Publishes the build that adds a view, or drops all of it because it cannot catch up. */
+  /** Publishes the build that adds a view, or drops all of it because it cannot catch up. */
   record FinishBuild(RelationId view, Outcome.@Nullable Failed failure) implements LogRecord {}
 
   /** Stops a source that cannot go on without skipping or repeating events. */

@@ -1,10 +1,11 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.types.NodeId;
 import java.util.Collections;
 import java.util.List;
-import io.tidemark.types.NodeId;
 import java.util.SortedMap;
 import java.util.TreeMap;
+
 /**
  * What operators have asked for. The leader works towards it.
  *

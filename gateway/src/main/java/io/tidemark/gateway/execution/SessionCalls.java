@@ -1,6 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.types.NodeId;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Cluster;
@@ -17,6 +16,7 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.NodeId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
@@ -78,8 +78,9 @@ final class SessionCalls {
       case WAIT_FOR_OFFSET ->
           Pending.afterCancellable(waitForOffset(arguments), _ -> withResult.apply(true));
       case CURRENT_SETTING -> withResult.apply(setting(Setting.named(text(arguments[0]))));
-      case ADD_NODES, DRAIN_NODES, REMOVE_NODES, REPLACE_NODE, SET_COORDINATORS -> Pending.after(administer(call.kind(), arguments), withResult::apply);
- case CURRENT_USER -> withResult.apply(session.user());
+      case ADD_NODES, DRAIN_NODES, REMOVE_NODES, REPLACE_NODE, SET_COORDINATORS ->
+          Pending.after(administer(call.kind(), arguments), withResult::apply);
+      case CURRENT_USER -> withResult.apply(session.user());
       case SET_CONFIG -> {
         String name = text(arguments[0]);
         Executions.set(
@@ -97,16 +98,23 @@ final class SessionCalls {
   }
 
   /** Each argument names nodes, separated by commas. The wait can be long, so it holds no epoch. */
- private CompletableFuture<Boolean> administer(SessionCall.Kind verb, Vector[] arguments) {
- if (session.inBlock()) {
- throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION, "nodes cannot be changed inside a transaction block");
- }
- List<NodeId> nodes = Arrays.stream(arguments).flatMap(argument -> Arrays.stream(text(argument).split(","))).map(String::strip).filter(name -> !name.isEmpty()).map(NodeId::new).toList();
- planning.close();
- return cluster.administer(verb.name(), nodes);
- }
+  private CompletableFuture<Boolean> administer(SessionCall.Kind verb, Vector[] arguments) {
+    if (session.inBlock()) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION, "nodes cannot be changed inside a transaction block");
+    }
+    List<NodeId> nodes =
+        Arrays.stream(arguments)
+            .flatMap(argument -> Arrays.stream(text(argument).split(",")))
+            .map(String::strip)
+            .filter(name -> !name.isEmpty())
+            .map(NodeId::new)
+            .toList();
+    planning.close();
+    return cluster.administer(verb.name(), nodes);
+  }
 
- /** Neither keeps nor holds an epoch: the point of waiting is to read a later one. */
+  /** Neither keeps nor holds an epoch: the point of waiting is to read a later one. */
   private CompletableFuture<Void> waitForOffset(Vector[] arguments) {
     if (session.transaction().snapshot() != null) {
       throw new SqlException(

@@ -23,7 +23,13 @@ public record SessionCall(Kind kind, PreparedQuery arguments, SqlType resultType
   public enum Kind {
     PIN_EPOCH,
     RELEASE_EPOCH,
-    WAIT_FOR_OFFSET, ADD_NODES, DRAIN_NODES, REMOVE_NODES, REPLACE_NODE, SET_COORDINATORS, CURRENT_SETTING,
+    WAIT_FOR_OFFSET,
+    ADD_NODES,
+    DRAIN_NODES,
+    REMOVE_NODES,
+    REPLACE_NODE,
+    SET_COORDINATORS,
+    CURRENT_SETTING,
     SET_CONFIG,
     CURRENT_USER,
     VERSION

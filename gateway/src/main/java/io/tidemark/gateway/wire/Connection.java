@@ -1,6 +1,5 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.types.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -11,6 +10,7 @@ import io.tidemark.gateway.session.Services;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Waiter;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Future;
@@ -52,7 +52,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private boolean driving;
   private boolean driveAgain;
   private boolean closing;
- private boolean retiring;
+  private boolean retiring;
   private long outputBytes;
 
   public Connection(
@@ -123,9 +123,16 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         });
   }
 
-  void retire() { channel.eventLoop().execute(() -> { retiring = true; drive(); }); }
+  void retire() {
+    channel
+        .eventLoop()
+        .execute(() -> {
+          retiring = true;
+          drive();
+        });
+  }
 
- private void drive() {
+  private void drive() {
     // A write can make room, and so come back here, while a turn is under way.
     driveAgain = true;
     if (driving) {
@@ -156,7 +163,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       conversation.advance();
       if (conversation.isTerminated()) {
         close();
-      } else if (retiring && conversation.isAtRest()) { refuse(new SqlException(SqlState.ADMIN_SHUTDOWN, "this gateway is stopping; connect to another")); }
+      } else if (retiring && conversation.isAtRest()) {
+        refuse(
+            new SqlException(
+                SqlState.ADMIN_SHUTDOWN, "this gateway is stopping; connect to another"));
+      }
     }
     out.flushIfWanted();
     in.releaseIfEmpty();

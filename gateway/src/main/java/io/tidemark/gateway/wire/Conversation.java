@@ -55,9 +55,14 @@ final class Conversation implements AutoCloseable {
   }
 
   /** Returns whether the session could end without undoing anything that the client has sent. */
- boolean isAtRest() { return task == null && (type == 0 || endsWithReady()) && client.in().nextType() == Inbox.NONE && !session.inBlock(); }
+  boolean isAtRest() {
+    return task == null
+        && (type == 0 || endsWithReady())
+        && client.in().nextType() == Inbox.NONE
+        && !session.inBlock();
+  }
 
- /** Returns whether the client has said goodbye. */
+  /** Returns whether the client has said goodbye. */
   boolean isTerminated() {
     return terminated;
   }

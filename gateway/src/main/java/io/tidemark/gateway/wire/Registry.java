@@ -31,11 +31,15 @@ public final class Registry {
   }
 
   /** Ends each session as soon as it is between statements and transactions. */
- public void retireAll() { byKey.values().forEach(Connection::retire); }
+  public void retireAll() {
+    byKey.values().forEach(Connection::retire);
+  }
 
- public boolean isEmpty() { return byKey.isEmpty(); }
+  public boolean isEmpty() {
+    return byKey.isEmpty();
+  }
 
- /** Cancels a session's statement, from any thread, and then runs {@code afterwards}. */
+  /** Cancels a session's statement, from any thread, and then runs {@code afterwards}. */
   void cancel(long key, Runnable afterwards) {
     Connection connection = byKey.get(key);
     if (connection == null) {

@@ -13,7 +13,8 @@ import java.nio.charset.StandardCharsets;
  * What opens a connection. The answer is a reason for refusal, or empty. Both go behind a length of
  * two bytes, and the protocol's version comes first, so that any version can refuse any other.
  */
-record Hello(String protocol, String clusterId, NodeId from, Address address, NodeId to, Channel channel) {
+record Hello(
+    String protocol, String clusterId, NodeId from, Address address, NodeId to, Channel channel) {
   private static final int MAGIC = 0x54444d4b;
   private static final int VERSION = 1;
   private static final int MAX_BYTES = 4096;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NettyNetwork implements Network, AutoCloseable {
   private final String protocol;
- private final String clusterId;
+  private final String clusterId;
   private final NodeId self;
   private final Address advertised;
   private final Sockets sockets;
@@ -33,15 +33,20 @@ public final class NettyNetwork implements Network, AutoCloseable {
    * Starts listening.
    *
    * @param protocol the version that a peer must have too
- * @param advertised where others reach this node; port 0 stands for the one that it listens on
+   * @param advertised where others reach this node; port 0 stands for the one that it listens on
    * @param tls null for connections that are neither encrypted nor authenticated
    * @throws UncheckedIOException if the port cannot be had
    */
-  public NettyNetwork(String protocol, 
-      String clusterId, NodeId self, Address listen, Address advertised, @Nullable PeerTls tls) {
+  public NettyNetwork(
+      String protocol,
+      String clusterId,
+      NodeId self,
+      Address listen,
+      Address advertised,
+      @Nullable PeerTls tls) {
     sockets = new Sockets(tls);
     this.protocol = protocol;
- this.clusterId = clusterId;
+    this.clusterId = clusterId;
     this.self = self;
     var bound =
         sockets
@@ -125,9 +130,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
           "this node belongs to cluster " + clusterId + ", not " + hello.clusterId());
     }
     if (!hello.protocol().equals(protocol)) {
- throw new IllegalArgumentException("%s has protocol version %s and %s has %s, so their builds cannot work together".formatted(self, protocol, hello.from(), hello.protocol()));
- }
- if (!hello.to().equals(self)) {
+      throw new IllegalArgumentException(
+          "%s has protocol version %s and %s has %s, so their builds cannot work together"
+              .formatted(self, protocol, hello.from(), hello.protocol()));
+    }
+    if (!hello.to().equals(self)) {
       throw new IllegalArgumentException("this node is " + self + ", not " + hello.to());
     }
     introduce(hello.from(), hello.address());
@@ -158,7 +165,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private synchronized Link addLink(Channel channel) {
       return links.computeIfAbsent(
           channel,
-          _ -> new Link(sockets, new Hello(protocol, clusterId, self, advertised, id, channel), address));
+          _ ->
+              new Link(
+                  sockets, new Hello(protocol, clusterId, self, advertised, id, channel), address));
     }
   }
 }

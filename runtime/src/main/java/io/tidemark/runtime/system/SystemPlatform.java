@@ -44,8 +44,9 @@ public final class SystemPlatform implements Platform, AutoCloseable {
       String listenAddress,
       String advertisedAddress,
       Path dataFolder,
-      @Nullable PeerTls tls, String protocol) {
- /** Describes a node without credentials, and with no protocol version to insist on. */
+      @Nullable PeerTls tls,
+      String protocol) {
+    /** Describes a node without credentials, and with no protocol version to insist on. */
     public Settings(
         NodeId node,
         String clusterId,
@@ -95,8 +96,13 @@ public final class SystemPlatform implements Platform, AutoCloseable {
             new Identity(Identity.FORMAT, settings.clusterId(), settings.node().name()));
     try {
       network =
-          new NettyNetwork(settings.protocol(), 
-              settings.clusterId(), settings.node(), listen, advertised, settings.tls());
+          new NettyNetwork(
+              settings.protocol(),
+              settings.clusterId(),
+              settings.node(),
+              listen,
+              advertised,
+              settings.tls());
     } catch (RuntimeException e) {
       folder.close();
       throw e;

@@ -192,9 +192,12 @@ class NettyNetworkTest {
         .isEqualTo("this node belongs to cluster test, not other");
     assertThat(answerTo(hello("test", new NodeId("cy")))).isEqualTo("this node is bob, not cy");
     assertThat(answerTo(newerVersion)).isEqualTo("this node speaks protocol version 1, not 2");
-    assertThat(answerTo(ByteBufUtil.getBytes(new Hello("1.b", "test", ANN, ann.address(), BOB, Channel.DATA).toFrame())))
- .startsWith("bob has protocol version 1.a and ann has 1.b");
- assertThat(answerTo(new byte[] {0, 0})).isEqualTo("this port serves only Tidemark's nodes");
+    assertThat(
+            answerTo(
+                ByteBufUtil.getBytes(
+                    new Hello("1.b", "test", ANN, ann.address(), BOB, Channel.DATA).toFrame())))
+        .startsWith("bob has protocol version 1.a and ann has 1.b");
+    assertThat(answerTo(new byte[] {0, 0})).isEqualTo("this port serves only Tidemark's nodes");
   }
 
   @Test

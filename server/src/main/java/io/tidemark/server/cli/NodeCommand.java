@@ -49,7 +49,8 @@ final class NodeCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "NAME=HOST:PORT",
       converter = {NameConverter.class, HostAndPort.Converter.class},
-      description = "The coordinators that the cluster was created with, or later any of its coordinators.")
+      description =
+          "The coordinators that the cluster was created with, or later any of its coordinators.")
   Map<NodeId, HostAndPort> coordinators;
 
   @Option(
@@ -153,10 +154,12 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-Node node = start();
+    Node node = start();
     Runtime.getRuntime().addShutdownHook(new Thread(node::retire, "shutdown"));
     node.awaitRemoval();
- System.err.printf("%s was removed from the cluster, and stops. SELECT add_nodes('%1$s') lets it join again.%n", name);
+    System.err.printf(
+        "%s was removed from the cluster, and stops. SELECT add_nodes('%1$s') lets it join again.%n",
+        name);
     return 0;
   }
 

@@ -1,32 +1,32 @@
 package io.tidemark.server.node;
 
-import java.io.UncheckedIOException;
-import java.io.ByteArrayOutputStream;
-import io.tidemark.runtime.Channel;
-import io.tidemark.runtime.Codec;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.tidemark.runtime.Loop;
-import io.tidemark.runtime.Network;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.tidemark.runtime.Platform;
 import io.tidemark.consensus.ReplicatedLogs;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.Roster;
-import java.util.stream.Stream;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToNode;
-import java.io.UncheckedIOException;import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
-import java.io.OutputStream;
-import java.io.InputStream;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Platform;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's place in its cluster, whatever its roles. It follows who the coordinators are, makes the
@@ -80,7 +80,9 @@ public final class Attendance {
     return removed;
   }
 
-  /** Hands this node's duties over, and completes when it can stop unnoticed or need wait no more. */
+  /**
+   * Hands this node's duties over, and completes when it can stop unnoticed or need wait no more.
+   */
   public CompletableFuture<Void> leave() {
     loop.execute(() -> {
       if (!stopping) {
@@ -128,12 +130,14 @@ public final class Attendance {
   }
 
   private void adopt(Roster next) {
-    next.addresses().forEach((node, address) -> {
-      // The operator's addresses for the first coordinators may be newer, or fit this node better.
-      if (next.era() > 1 || !config.coordinators().containsKey(node)) {
-        network.introduce(node, address);
-      }
-    });
+    next.addresses()
+        .forEach((node, address) -> {
+          // The operator's addresses for the first coordinators may be newer, or fit this node
+          // better.
+          if (next.era() > 1 || !config.coordinators().containsKey(node)) {
+            network.introduce(node, address);
+          }
+        });
     roster = next;
   }
 
@@ -148,7 +152,8 @@ public final class Attendance {
   /** Calls often at first, since queries wait for the roster. */
   private void keepCalling(Duration pause) {
     call();
-    Duration next = roster.era() == 0 ? pause : Collections.min(List.of(pause.multipliedBy(2), CALL));
+    Duration next =
+        roster.era() == 0 ? pause : Collections.min(List.of(pause.multipliedBy(2), CALL));
     loop.schedule(pause, () -> keepCalling(next));
   }
 
@@ -160,9 +165,12 @@ public final class Attendance {
     loop.schedule(URGENT_CALL, this::askForLeave);
   }
 
-  /** The nodes that this one was started with are called too, in case all that it knows have gone. */
+  /**
+   * The nodes that this one was started with are called too, in case all that it knows have gone.
+   */
   private void call() {
-    ToCoordinator presence = new ToCoordinator.Presence(roster.era(), run, config.advertise(), stopping);
+    ToCoordinator presence =
+        new ToCoordinator.Presence(roster.era(), run, config.advertise(), stopping);
     Stream.concat(roster.coordinators().stream(), config.coordinators().keySet().stream())
         .distinct()
         .forEach(node -> network.send(node, Channel.COORDINATOR, presence));
@@ -171,7 +179,9 @@ public final class Attendance {
   /** The file only saves asking, so a node goes on without it. */
   private Optional<Roster> load() {
     try {
-      return platform.disk().list().contains(FILE) ? parse(platform.disk().readAll(FILE)) : Optional.empty();
+      return platform.disk().list().contains(FILE)
+          ? parse(platform.disk().readAll(FILE))
+          : Optional.empty();
     } catch (UncheckedIOException | IOException e) {
       LOG.warn("The list of coordinators on this node's disk cannot be read", e);
       return Optional.empty();

@@ -1,26 +1,27 @@
 package io.tidemark.server.node;
 
-import java.time.Duration;
 import io.tidemark.connectors.StandardConnectors;
 import io.tidemark.consensus.ReplicatedLogs;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.GatewayLimits;
 import io.tidemark.protocol.Role;
 import io.tidemark.runtime.system.SystemPlatform;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /** One node in this process, on real sockets and disks. */
 public final class Node implements AutoCloseable {
   /** How long a stopping gateway waits for statements and transactions to end. */
- private static final Duration SESSION_GRACE = Duration.ofSeconds(4);
+  private static final Duration SESSION_GRACE = Duration.ofSeconds(4);
 
- private final SystemPlatform platform;
- private final Attendance attendance;
+  private final SystemPlatform platform;
+  private final Attendance attendance;
   private final Optional<Gateway> gateway;
 
   private Node(SystemPlatform platform, Attendance attendance, Optional<Gateway> gateway) {
-    this.platform = platform; this.attendance = attendance;
+    this.platform = platform;
+    this.attendance = attendance;
     this.gateway = gateway;
   }
 
@@ -36,8 +37,9 @@ public final class Node implements AutoCloseable {
     SystemPlatform platform = platform(config);
     try {
       Attendance attendance = new Attendance(platform, config);
- return new Node(
-          platform, attendance,
+      return new Node(
+          platform,
+          attendance,
           Roles.start(config, platform, new StandardConnectors(platform), attendance)
               .map(cluster ->
                   Gateway.start(
@@ -53,18 +55,24 @@ public final class Node implements AutoCloseable {
   }
 
   /** Returns when an operator has removed the node from its cluster. */
- public void awaitRemoval() { attendance.removed().join(); }
+  public void awaitRemoval() {
+    attendance.removed().join();
+  }
 
- /** Hands the node's duties over and lets its sessions end, and then stops it. */
- public void retire() {
- attendance.leave().join();
- try {
- if (gateway.isPresent()) { gateway.get().retire(SESSION_GRACE); }
- } catch (InterruptedException e) { Thread.currentThread().interrupt(); }
- close();
- }
+  /** Hands the node's duties over and lets its sessions end, and then stops it. */
+  public void retire() {
+    attendance.leave().join();
+    try {
+      if (gateway.isPresent()) {
+        gateway.get().retire(SESSION_GRACE);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    close();
+  }
 
- /** Stops the node. Nothing needs saving first: all that was confirmed is on disk. */
+  /** Stops the node. Nothing needs saving first: all that was confirmed is on disk. */
   @Override
   public void close() {
     gateway.ifPresent(Gateway::close);
@@ -79,6 +87,7 @@ public final class Node implements AutoCloseable {
             config.listen(),
             config.advertise(),
             config.dataDir(),
-            config.credentials() == null ? null : config.credentials().peerTls(), ProtocolVersion.CURRENT));
+            config.credentials() == null ? null : config.credentials().peerTls(),
+            ProtocolVersion.CURRENT));
   }
 }

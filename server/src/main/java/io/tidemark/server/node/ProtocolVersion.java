@@ -1,23 +1,23 @@
 package io.tidemark.server.node;
 
-import io.tidemark.runtime.Channel;
-import io.tidemark.protocol.ClusterReport;
-import io.tidemark.worker.copies.CopyMessage;
-import io.tidemark.worker.DataMessage;
-import io.tidemark.query.read.Fragment;
 import io.tidemark.consensus.wire.Letter;
-import java.util.List;
+import io.tidemark.coordinator.state.LogRecord;
+import io.tidemark.plan.Statement;
+import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.PlacementChange;
-import io.tidemark.runtime.Shapes;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.protocol.ToNode;
-import io.tidemark.protocol.ToWorker;import java.util.HexFormat;
-
-import io.tidemark.coordinator.state.LogRecord;
-import io.tidemark.plan.Statement;
+import io.tidemark.protocol.ToWorker;
+import io.tidemark.query.read.Fragment;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Shapes;
+import io.tidemark.worker.DataMessage;
+import io.tidemark.worker.copies.CopyMessage;
+import java.util.HexFormat;
+import java.util.List;
 
 /** Nodes work together only if they have the same. */
 final class ProtocolVersion {
@@ -29,9 +29,27 @@ final class ProtocolVersion {
 
   /** The revision, and a checksum of the messages' shapes that nobody has to remember to change. */
   static final String CURRENT =
-      REVISION + "." + HexFormat.of().toHexDigits(Shapes.checksum(List.of(
-          Channel.class, Letter.class, LogRecord.class, PlacementChange.Difference.class, ToCoordinator.class, ToWorker.class, ToGateway.class, ToNode.class, ClusterReport.class,
-          ShardRequest.class, ShardResponse.class, DataMessage.class, CopyMessage.class, Fragment.class, Statement.Write.class)));
+      REVISION
+          + "."
+          + HexFormat.of()
+              .toHexDigits(
+                  Shapes.checksum(
+                      List.of(
+                          Channel.class,
+                          Letter.class,
+                          LogRecord.class,
+                          PlacementChange.Difference.class,
+                          ToCoordinator.class,
+                          ToWorker.class,
+                          ToGateway.class,
+                          ToNode.class,
+                          ClusterReport.class,
+                          ShardRequest.class,
+                          ShardResponse.class,
+                          DataMessage.class,
+                          CopyMessage.class,
+                          Fragment.class,
+                          Statement.Write.class)));
 
   private ProtocolVersion() {}
 }

@@ -8,9 +8,7 @@ import io.tidemark.coordinator.Coordinator;
 import io.tidemark.coordinator.placement.Supervisor;
 import io.tidemark.protocol.Role;
 import io.tidemark.runtime.Platform;
-import io.tidemark.types.NodeId;
 import io.tidemark.worker.Worker;
-import java.util.List;
 import java.util.Optional;
 
 /** Starts a node's roles on any platform, real or simulated. */
@@ -26,15 +24,21 @@ public final class Roles {
   /** Starts the roles, and returns the connection to the cluster if the node is a gateway. */
   public static Optional<Cluster> start(
       NodeConfig config, Platform platform, Connectors connectors, Attendance attendance) {
- attendance.start(() -> Coordinator.start(platform, config.coordinators(), config.lostCoordinators(), connectors,
-   new Supervisor.Formation(config.shards(), config.workers(), config.groupedFrom())));
- LocalShards localShards = LocalShards.NONE;
+    attendance.start(() ->
+        Coordinator.start(
+            platform,
+            config.coordinators(),
+            config.lostCoordinators(),
+            connectors,
+            new Supervisor.Formation(config.shards(), config.workers(), config.groupedFrom())));
+    LocalShards localShards = LocalShards.NONE;
     if (config.roles().contains(Role.WORKER)) {
       long memory = config.memoryBytes();
       long jvmBytes = Runtime.getRuntime().maxMemory() + JVM_BYTES + memory / MEMORY_PER_JVM_BYTE;
       long storeBytes = Math.max(memory / 8, memory - jvmBytes);
       Worker.Settings settings =
-          new Worker.Settings(attendance::roster,
+          new Worker.Settings(
+              attendance::roster,
               config.advertise(),
               config.machine(),
               config.zone(),

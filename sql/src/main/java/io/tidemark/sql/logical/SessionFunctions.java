@@ -14,17 +14,30 @@ public final class SessionFunctions {
   private static final Signature TEXT = new Signature(List.of(), SqlType.TEXT);
 
   private static final Signature ON_NODES = new Signature(List.of(SqlType.TEXT), SqlType.BOOLEAN);
- private static final Map<String, Signature> SIGNATURES =
+  private static final Map<String, Signature> SIGNATURES =
       Map.ofEntries(
- Map.entry("version", TEXT), Map.entry("current_database", TEXT), Map.entry("current_schema", TEXT), Map.entry("current_user", TEXT),
- Map.entry("current_setting", new Signature(List.of(SqlType.TEXT), SqlType.TEXT)),
- Map.entry("set_config", new Signature(List.of(SqlType.TEXT, SqlType.TEXT, SqlType.BOOLEAN), SqlType.TEXT)),
- Map.entry("pin_epoch", new Signature(List.of(), SqlType.BIGINT)),
- Map.entry("release_epoch", new Signature(List.of(SqlType.BIGINT), SqlType.BOOLEAN)),
- Map.entry("wait_for_offset", new Signature(List.of(SqlType.TEXT, SqlType.INTEGER, SqlType.BIGINT), SqlType.BOOLEAN)),
- Map.entry("add_nodes", ON_NODES),Map.entry("drain_nodes", ON_NODES),Map.entry("remove_nodes", ON_NODES),Map.entry("set_coordinators", ON_NODES), Map.entry("replace_node", new Signature(List.of(SqlType.TEXT, SqlType.TEXT), SqlType.BOOLEAN)));
+          Map.entry("version", TEXT),
+          Map.entry("current_database", TEXT),
+          Map.entry("current_schema", TEXT),
+          Map.entry("current_user", TEXT),
+          Map.entry("current_setting", new Signature(List.of(SqlType.TEXT), SqlType.TEXT)),
+          Map.entry(
+              "set_config",
+              new Signature(List.of(SqlType.TEXT, SqlType.TEXT, SqlType.BOOLEAN), SqlType.TEXT)),
+          Map.entry("pin_epoch", new Signature(List.of(), SqlType.BIGINT)),
+          Map.entry("release_epoch", new Signature(List.of(SqlType.BIGINT), SqlType.BOOLEAN)),
+          Map.entry(
+              "wait_for_offset",
+              new Signature(
+                  List.of(SqlType.TEXT, SqlType.INTEGER, SqlType.BIGINT), SqlType.BOOLEAN)),
+          Map.entry("add_nodes", ON_NODES),
+          Map.entry("drain_nodes", ON_NODES),
+          Map.entry("remove_nodes", ON_NODES),
+          Map.entry("set_coordinators", ON_NODES),
+          Map.entry(
+              "replace_node", new Signature(List.of(SqlType.TEXT, SqlType.TEXT), SqlType.BOOLEAN)));
 
- private SessionFunctions() {}
+  private SessionFunctions() {}
 
   /** Finds one of the functions, if it accepts these arguments. */
   public static Optional<Signature> resolve(String name, List<SqlType> arguments) {

@@ -15,7 +15,7 @@ class ModelTest {
     "commit,  EPOCHS=1 GENERATIONS=3",
     "rising,  EPOCHS=2",
     "restart, TERMS=3 RECORDS=2",
- "eras,    EPOCHS=1",
+    "eras,    EPOCHS=1",
   })
   void noInterleavingBreaksAPromise(String model, String bounds) throws IOException {
     assertThat(Spin.brokenPromise(model, List.of(bounds.split(" ", -1)))).isEmpty();
@@ -37,10 +37,10 @@ class ModelTest {
     "rising,  WITHOUT_FRESH_ROUND,         servedEpochsRise",
     "rising,  WITHOUT_CATCHING_UP,         servedEpochsRise",
     "eras,    WITHOUT_WITHDRAWAL,          servedEpochsRise",
- "eras,    WITHOUT_ERA_IN_ANSWERS,      servedEpochsRise",
- "eras,    WITHOUT_NEW_ROUND,           servedEpochsRise",
- "eras,    WITHOUT_FOUNDING_STATE,      servedEpochsRise",
- "restart, WITHOUT_NEWEST_LOG,          leaderHasEveryCommit",
+    "eras,    WITHOUT_ERA_IN_ANSWERS,      servedEpochsRise",
+    "eras,    WITHOUT_NEW_ROUND,           servedEpochsRise",
+    "eras,    WITHOUT_FOUNDING_STATE,      servedEpochsRise",
+    "restart, WITHOUT_NEWEST_LOG,          leaderHasEveryCommit",
     "restart, WITHOUT_ALL_REPORTS,         termHasOneLeader",
     "restart, WITHOUT_HIGHEST_TERM,        termHasOneLeader",
     "restart, WITHOUT_SPENT_VOTE,          termHasOneLeader",
