@@ -106,11 +106,8 @@ public final class ClusterFolder {
           .start()
           .waitFor();
     }
-    Map<NodeProcess, Process> started = new LinkedHashMap<>();
-    for (NodeProcess node : missing) {
-      started.put(node, node.start());
-    }
-    Readiness.await(started, timeout);
+    NodeSession.start(missing, root);
+    Readiness.await(missing, timeout);
   }
 
   public void stopNodes() throws InterruptedException {

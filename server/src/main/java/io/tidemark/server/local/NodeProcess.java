@@ -33,8 +33,19 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
     return clusterFolder.resolve("logs").resolve(config.name() + ".log");
   }
 
-  private Path pidFile() {
+  Path pidFile() {
     return clusterFolder.resolve("pids").resolve(config.name() + ".pid");
+  }
+
+  Path exitFile() {
+    return clusterFolder.resolve("pids").resolve(config.name() + ".exit");
+  }
+
+  /** Returns the status with which the node has exited since it was last started. */
+  Optional<String> exitStatus() throws IOException {
+    return Files.exists(exitFile())
+        ? Optional.of(Files.readString(exitFile()).strip()).filter(status -> !status.isEmpty())
+        : Optional.empty();
   }
 
   Optional<ProcessHandle> running() {
@@ -86,12 +97,8 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
     }
   }
 
-  /** Starts the node so that it outlives this command and its terminal. */
-  Process start() throws IOException {
-    Files.createDirectories(logFile().getParent());
-    Files.createDirectories(pidFile().getParent());
+  List<String> command() {
     List<String> command = new ArrayList<>();
-    command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
     command.add(launcher());
     command.add("node");
     command.addAll(identity());
@@ -99,15 +106,7 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
     if (config.credentials() != null) {
       command.add("--credentials=" + config.credentials().folder());
     }
-    Process process =
-        new ProcessBuilder(command)
-            .directory(clusterFolder.toFile())
-            .redirectInput(new File("/dev/null"))
-            .redirectOutput(Redirect.appendTo(logFile().toFile()))
-            .redirectErrorStream(true)
-            .start();
-    Files.writeString(pidFile(), process.pid() + "\n");
-    return process;
+    return command;
   }
 
   static String launcher() {

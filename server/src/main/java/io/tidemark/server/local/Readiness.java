@@ -17,10 +17,10 @@ final class Readiness {
 
   private Readiness() {}
 
-  static void await(Map<NodeProcess, Process> started, Duration timeout)
+  static void await(List<NodeProcess> started, Duration timeout)
       throws IOException, InterruptedException {
     long start = System.nanoTime();
-    for (NodeProcess node : started.keySet().stream().filter(NodeProcess::servesSql).toList()) {
+    for (NodeProcess node : started.stream().filter(NodeProcess::servesSql).toList()) {
       for (Optional<String> obstacle = probe(node); obstacle.isPresent(); obstacle = probe(node)) {
         checkNoneExited(started);
         if (System.nanoTime() - start > timeout.toNanos()) {
@@ -34,10 +34,11 @@ final class Readiness {
     }
   }
 
-  private static void checkNoneExited(Map<NodeProcess, Process> started) throws IOException {
-    for (var entry : started.entrySet()) {
-      if (!entry.getValue().isAlive()) {
-        throw failure(entry.getKey(), "exited with status " + entry.getValue().exitValue());
+  private static void checkNoneExited(List<NodeProcess> started) throws IOException {
+    for (NodeProcess node : started) {
+      Optional<String> status = node.exitStatus();
+      if (status.isPresent()) {
+        throw failure(node, "exited with status " + status.get());
       }
     }
   }
