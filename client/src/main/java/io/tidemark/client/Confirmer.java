@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * before. If they name a later one, the queries wait for a round that has told a majority of that.
  */
 final class Confirmer {
-  /** While queries keep arriving during rounds, rounds start no more often than this. */
-  private static final long BUSY_PERIOD_NANOS = Duration.ofNanos(250_000).toNanos();
+  /** The pause before asking again for an epoch that the last round named but did not bring. */
+  private static final Duration UNTIL_LEARNED = Duration.ofNanos(500_000);
 
   /** A round that has taken twice the usual time and this much more is put to all coordinators. */
   private static final long HEDGE_NANOS = Duration.ofNanos(400_000).toNanos();
@@ -174,14 +174,14 @@ final class Confirmer {
       boolean learned =
           !groups.isEmpty()
               && feed.knowledge(feed.newest()).epoch() > current.request.knowledge().epoch();
-      long pauseNanos = learned ? 0 : BUSY_PERIOD_NANOS - tookNanos;
+      
       scheduled = arriving != null || !groups.isEmpty();
       if (!groups.isEmpty() && !learned) {
         quickest = witnesses.coordinators();
       }
-      startsNext = scheduled && pauseNanos <= 0;
+      startsNext = scheduled && (groups.isEmpty() || learned);
       if (scheduled && !startsNext) {
-        loop.schedule(Duration.ofNanos(pauseNanos), this::startRound);
+        loop.schedule(UNTIL_LEARNED, this::startRound);
       }
     }
     if (told != null) {

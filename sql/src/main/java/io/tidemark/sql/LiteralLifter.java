@@ -52,12 +52,37 @@ final class LiteralLifter {
     boolean compares = compares();
     lexer.next();
     if (compares) {
-      liftConstant();
+      liftOperand();
     } else if (opensList && (lexer.is("(") || lexer.is("["))) {
       do {
         lexer.next();
-      } while (liftConstant() && lexer.is(","));
+      } while (liftOperand() && lexer.is(","));
     }
+  }
+
+  /** Like {@link #liftConstant}, and also for a constant in a cast to a type of one word. */
+  private boolean liftOperand() {
+    if (lexer.is("cast")) {
+      lexer.next();
+      return skip("(") && liftConstant() && skip("as") && skipWord() && skip(")");
+    }
+    return liftConstant() && (!skip("::") || skipWord());
+  }
+
+  private boolean skip(String token) {
+    boolean found = lexer.is(token);
+    if (found) {
+      lexer.next();
+    }
+    return found;
+  }
+
+  private boolean skipWord() {
+    boolean found = lexer.kind() == Lexer.Kind.WORD;
+    if (found) {
+      lexer.next();
+    }
+    return found;
   }
 
   private boolean compares() {

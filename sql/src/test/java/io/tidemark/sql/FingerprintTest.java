@@ -31,6 +31,14 @@ class FingerprintTest {
   }
 
   @Test
+  void constantsInCastsAreLiftedToo() {
+    Fingerprint lifted =
+        of("select 1 from t where a in (1::int8, '2'::int8, cast(3 as int8), 4) and b = cast('x' as char(2))");
+
+    assertThat(lifted.values()).containsExactly("1", "2", "3", "4", "x");
+  }
+
+  @Test
   void constantsThatShapeThePlanStay() {
     String sql =
         "select 1, a::numeric(5, 2), \"= 1\" /* = 2 */ from t where at > date '2026-01-01' group by 2 offset 3";
