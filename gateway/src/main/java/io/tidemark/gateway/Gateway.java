@@ -2,6 +2,8 @@ package io.tidemark.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.concurrent.ThreadFactory;
+import io.tidemark.runtime.Linux;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -74,10 +76,11 @@ public final class Gateway implements AutoCloseable {
       Consumer<Relation.Source> validateSource) {
     int threads = limits.threads();
     boolean epoll = Epoll.isAvailable();
+    ThreadFactory named = new DefaultThreadFactory("gateway");
     loops =
         new MultiThreadIoEventLoopGroup(
             threads,
-            new DefaultThreadFactory("gateway"),
+            (ThreadFactory) task -> named.newThread(Linux.prompt(task)),
             epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     // At least two, so that one enormous statement does not hold up all planning.
     background =

@@ -38,7 +38,7 @@ class ArchitectureTest {
           coordinator: types plan runtime protocol consensus connectors
           worker:      types plan runtime protocol storage dataflow connectors query
           client:      types plan runtime protocol storage dataflow query
-          gateway:     types plan expression sql query client
+          gateway:     types plan expression sql query runtime client
           """)
   void moduleUsesOnlyThoseBelowIt(String module, String allowed) {
     String[] packages = packages(module + " " + allowed);

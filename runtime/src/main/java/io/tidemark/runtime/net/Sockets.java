@@ -2,6 +2,7 @@ package io.tidemark.runtime.net;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.runtime.Linux;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -42,7 +43,8 @@ final class Sockets implements AutoCloseable {
       String name = "net-" + traffic.name().toLowerCase(Locale.ROOT);
       ThreadFactory threads =
           task -> {
-            var thread = new FastThreadLocalThread(null, task, name, Codec.STACK_BYTES);
+            Runnable body = traffic == Traffic.BULK ? task : Linux.prompt(task);
+            var thread = new FastThreadLocalThread(null, body, name, Codec.STACK_BYTES);
             thread.setDaemon(true);
             return thread;
           };
