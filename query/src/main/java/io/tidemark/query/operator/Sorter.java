@@ -1,5 +1,8 @@
 package io.tidemark.query.operator;
 
+import io.tidemark.types.LongVector;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
@@ -13,6 +16,8 @@ import java.util.function.Supplier;
  * rest as they come.
  */
 public final class Sorter implements RowSource {
+  private static final int SLACK_ROWS = 64;
+
   private enum State {
     READING,
     TRIMMING,
@@ -23,6 +28,7 @@ public final class Sorter implements RowSource {
   private final Execution execution;
   private final RowSource input;
   private final RowOrder order;
+  private final @Nullable Field leading;
   private final Supplier<RowWindow> window;
   private final MergeSort sort;
   private final Execution.Reservation memory;
@@ -49,6 +55,7 @@ public final class Sorter implements RowSource {
     this.execution = execution;
     this.input = input;
     this.order = new RowOrder(order);
+    this.leading = order.isEmpty() ? null : order.getFirst();
     this.window = window;
     this.sort = new MergeSort(execution, this.order);
     this.memory = execution.newReservation();
@@ -91,17 +98,40 @@ public final class Sorter implements RowSource {
 
   private void take(Batch rows) {
     chosen = Scratch.atLeast(chosen, rows.size());
+    int candidates = preselect(rows);
     int count = 0;
-    for (int row = 0; row < rows.size(); row++) {
+    for (int i = 0; i < candidates; i++) {
+      int row = chosen[i];
       if (!trimmed || order.compare(rows.columns(), row, held.columns(), keep - 1) < 0) {
         chosen[count++] = row;
       }
     }
     held.gather(rows, chosen, count);
     memory.set(held.sizeBytes());
-    if (held.size() > 2L * keep + BATCH_ROWS / 2) {
+    if (held.size() > 2L * keep + SLACK_ROWS) {
       beginSort(State.TRIMMING);
     }
+  }
+
+  /** Puts into {@link #chosen} the rows that their leading key does not rule out at a glance. */
+  private int preselect(Batch rows) {
+    if (!trimmed
+        || leading == null
+        || !(held.columns()[leading.column()] instanceof LongVector bar)
+        || bar.nulls[keep - 1]) {
+      Arrays.setAll(chosen, row -> row);
+      return rows.size();
+    }
+    LongVector keys = (LongVector) rows.column(leading.column());
+    long least = leading.descending() ? bar.values[keep - 1] : Long.MIN_VALUE;
+    long most = leading.descending() ? Long.MAX_VALUE : bar.values[keep - 1];
+    int count = 0;
+    for (int row = 0; row < rows.size(); row++) {
+      if (keys.nulls[row] || (keys.values[row] >= least && keys.values[row] <= most)) {
+        chosen[count++] = row;
+      }
+    }
+    return count;
   }
 
   private void beginSort(State next) {
