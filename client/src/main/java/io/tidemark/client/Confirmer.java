@@ -174,7 +174,7 @@ final class Confirmer {
       boolean learned =
           !groups.isEmpty()
               && feed.knowledge(feed.newest()).epoch() > current.request.knowledge().epoch();
-      
+
       scheduled = arriving != null || !groups.isEmpty();
       if (!groups.isEmpty() && !learned) {
         quickest = witnesses.coordinators();

@@ -2,8 +2,6 @@ package io.tidemark.gateway;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.concurrent.ThreadFactory;
-import io.tidemark.runtime.Linux;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -33,6 +31,7 @@ import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.gateway.wire.Connection;
 import io.tidemark.gateway.wire.Registry;
 import io.tidemark.plan.Relation;
+import io.tidemark.runtime.Linux;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -43,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;

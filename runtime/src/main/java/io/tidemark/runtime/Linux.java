@@ -1,15 +1,15 @@
 package io.tidemark.runtime;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import java.lang.foreign.MemorySegment;
+
 import java.lang.foreign.Arena;
-import java.util.Map;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** System calls that Java lacks. Elsewhere than on Linux they do nothing. */
@@ -18,7 +18,10 @@ public final class Linux {
   private static final @Nullable MethodHandle DUP = find("dup");
 
   private static final @Nullable MethodHandle SYSCALL =
-      find("syscall", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG), Linker.Option.firstVariadicArg(1));
+      find(
+          "syscall",
+          FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
+          Linker.Option.firstVariadicArg(1));
 
   /** The number of sched_setattr, which older C libraries lack. sched_getattr has the next. */
   private static final @Nullable Long SCHED_SETATTR =
@@ -61,7 +64,8 @@ public final class Linux {
     }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
-      long status = (long) SYSCALL.invokeExact(SCHED_SETATTR + 1, 0L, attributes, SCHED_ATTR_BYTES, 0L);
+      long status =
+          (long) SYSCALL.invokeExact(SCHED_SETATTR + 1, 0L, attributes, SCHED_ATTR_BYTES, 0L);
       if (status == 0 && attributes.get(JAVA_INT, SCHED_POLICY_OFFSET) == 0) {
         attributes.set(JAVA_LONG, SCHED_FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
         attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, SHORTEST_SLICE_NANOS);
@@ -76,13 +80,13 @@ public final class Linux {
     return find(function, FunctionDescriptor.of(JAVA_INT, JAVA_INT));
   }
 
-  private static @Nullable MethodHandle find(String function, FunctionDescriptor signature, Linker.Option... options) {
+  private static @Nullable MethodHandle find(
+      String function, FunctionDescriptor signature, Linker.Option... options) {
     if (!"Linux".equals(System.getProperty("os.name"))) {
       return null;
     }
     Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(function), signature, options);
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(function), signature, options);
   }
 
   private static int call(@Nullable MethodHandle function, int argument) {

@@ -33,7 +33,8 @@ class FingerprintTest {
   @Test
   void constantsInCastsAreLiftedToo() {
     Fingerprint lifted =
-        of("select 1 from t where a in (1::int8, '2'::int8, cast(3 as int8), 4) and b = cast('x' as char(2))");
+        of(
+            "select 1 from t where a in (1::int8, '2'::int8, cast(3 as int8), 4) and b = cast('x' as char(2))");
 
     assertThat(lifted.values()).containsExactly("1", "2", "3", "4", "x");
   }

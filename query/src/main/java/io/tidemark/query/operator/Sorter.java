@@ -1,15 +1,15 @@
 package io.tidemark.query.operator;
 
-import io.tidemark.types.LongVector;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
+import io.tidemark.types.LongVector;
 import io.tidemark.types.codec.Field;
 import io.tidemark.types.codec.RowOrder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts its input. If only the leading rows matter, it holds about twice that many and drops the

@@ -2,7 +2,6 @@ package io.tidemark.runtime.net;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.runtime.Linux;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -20,6 +19,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.Linux;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;

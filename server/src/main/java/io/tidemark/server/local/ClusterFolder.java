@@ -14,9 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -106,8 +104,12 @@ public final class ClusterFolder {
           .start()
           .waitFor();
     }
-    NodeSession.start(missing, root);
-    Readiness.await(missing, timeout);
+    try (NodeSession session = new NodeSession(root)) {
+      for (NodeProcess node : missing) {
+        session.start(node);
+      }
+      Readiness.await(session, missing, timeout);
+    }
   }
 
   public void stopNodes() throws InterruptedException {

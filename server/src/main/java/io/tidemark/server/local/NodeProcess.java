@@ -2,9 +2,7 @@ package io.tidemark.server.local;
 
 import io.tidemark.protocol.Role;
 import io.tidemark.server.node.NodeConfig;
-import java.io.File;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -35,17 +33,6 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
 
   Path pidFile() {
     return clusterFolder.resolve("pids").resolve(config.name() + ".pid");
-  }
-
-  Path exitFile() {
-    return clusterFolder.resolve("pids").resolve(config.name() + ".exit");
-  }
-
-  /** Returns the status with which the node has exited since it was last started. */
-  Optional<String> exitStatus() throws IOException {
-    return Files.exists(exitFile())
-        ? Optional.of(Files.readString(exitFile()).strip()).filter(status -> !status.isEmpty())
-        : Optional.empty();
   }
 
   Optional<ProcessHandle> running() {

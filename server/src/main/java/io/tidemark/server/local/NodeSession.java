@@ -9,51 +9,72 @@ import java.io.Writer;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * Starts nodes so that they outlive this command and its terminal. They share one session, because
  * Linux divides the CPU evenly among sessions and heeds priorities only within each. Apart, one
  * node's lanes would hold up another's queries.
  */
-final class NodeSession {
+final class NodeSession implements AutoCloseable {
   private static final String SETSID = "/usr/bin/setsid";
 
-  private NodeSession() {}
+  private final Writer script;
+  private final BufferedReader reports;
 
-  /** Returns once each node's process id is in its file. */
-  static void start(List<NodeProcess> nodes, Path folder) throws IOException {
+  /** What the shell has said of each node, under a name such as {@code node1.pid}. */
+  private final Map<String, String> reported = new HashMap<>();
+
+  NodeSession(Path folder) throws IOException {
     Process shell =
         new ProcessBuilder(Files.isExecutable(Path.of(SETSID)) ? SETSID : "nohup", "sh")
             .directory(folder.toFile())
             .redirectError(Redirect.DISCARD)
             .start();
-    try (Writer script = shell.outputWriter(UTF_8);
-        BufferedReader started = shell.inputReader(UTF_8)) {
-      for (NodeProcess node : nodes) {
-        Files.createDirectories(node.logFile().getParent());
-        Files.createDirectories(node.pidFile().getParent());
-        Files.deleteIfExists(node.exitFile());
-        script.write(starting(node));
-        script.flush();
-        if (started.readLine() == null) {
-          throw new CommandFailure("cannot start " + node.config().name());
-        }
-      }
+    script = shell.outputWriter(UTF_8);
+    reports = shell.inputReader(UTF_8);
+  }
+
+  void start(NodeProcess node) throws IOException {
+    Files.createDirectories(node.logFile().getParent());
+    Files.createDirectories(node.pidFile().getParent());
+    String pid = node.config().name() + ".pid";
+    script.write(
+        "(%s </dev/null >>%s 2>&1 & echo %s $!; wait $!; echo %s $?) &\n"
+            .formatted(
+                node.command().stream().map(NodeSession::quoted).collect(joining(" ")),
+                quoted(node.logFile().toString()),
+                quoted(pid),
+                quoted(node.config().name() + ".exit")));
+    script.flush();
+    while (!reported.containsKey(pid)) {
+      readReport();
     }
+    Files.writeString(node.pidFile(), reported.get(pid) + "\n");
   }
 
-  private static String starting(NodeProcess node) {
-    return "(%s </dev/null >>%s 2>&1 & echo $! >%s; echo; wait $!; echo $? >%s) &\n"
-        .formatted(
-            node.command().stream().map(NodeSession::quoted).collect(joining(" ")),
-            quoted(node.logFile()),
-            quoted(node.pidFile()),
-            quoted(node.exitFile()));
+  Optional<String> exitStatus(NodeProcess node) throws IOException {
+    while (reports.ready()) {
+      readReport();
+    }
+    return Optional.ofNullable(reported.get(node.config().name() + ".exit"));
   }
 
-  private static String quoted(Path file) {
-    return quoted(file.toAbsolutePath().toString());
+  /** Leaves the nodes running. */
+  @Override
+  public void close() throws IOException {
+    script.close();
+  }
+
+  private void readReport() throws IOException {
+    String line = reports.readLine();
+    if (line == null) {
+      throw new CommandFailure("the shell that starts the nodes has ended");
+    }
+    String[] words = line.split(" ", 2);
+    reported.put(words[0], words[1]);
   }
 
   private static String quoted(String word) {

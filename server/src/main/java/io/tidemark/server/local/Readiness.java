@@ -7,7 +7,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** Waits for nodes that were just started to serve SQL. */
@@ -17,12 +16,12 @@ final class Readiness {
 
   private Readiness() {}
 
-  static void await(List<NodeProcess> started, Duration timeout)
+  static void await(NodeSession session, List<NodeProcess> started, Duration timeout)
       throws IOException, InterruptedException {
     long start = System.nanoTime();
     for (NodeProcess node : started.stream().filter(NodeProcess::servesSql).toList()) {
       for (Optional<String> obstacle = probe(node); obstacle.isPresent(); obstacle = probe(node)) {
-        checkNoneExited(started);
+        checkNoneExited(session, started);
         if (System.nanoTime() - start > timeout.toNanos()) {
           throw failure(
               node,
@@ -34,9 +33,10 @@ final class Readiness {
     }
   }
 
-  private static void checkNoneExited(List<NodeProcess> started) throws IOException {
+  private static void checkNoneExited(NodeSession session, List<NodeProcess> started)
+      throws IOException {
     for (NodeProcess node : started) {
-      Optional<String> status = node.exitStatus();
+      Optional<String> status = session.exitStatus(node);
       if (status.isPresent()) {
         throw failure(node, "exited with status " + status.get());
       }
