@@ -64,7 +64,9 @@ final class GeneralParser {
       }
       return parser.nextToken() == null ? null : "invalid JSON: text follows the object";
     } catch (JacksonException e) {
-      return "invalid JSON: " + e.getOriginalMessage();
+      // Jackson's advice is about settings that users do not have.
+      return "invalid JSON: "
+          + e.getOriginalMessage().replaceFirst(": enable `.*| \\(not recognized as one.*", "");
     }
   }
 

@@ -57,8 +57,7 @@ public final class Executions {
       case Statement.Rollback _ -> rollBack(session);
       case Statement.Savepoint point -> savepoint(session, point);
       case Statement.SetVariable set -> set(session, set);
-      case Statement.Show show ->
-          new Showing(session.variables().current().get(Setting.named(show.name())));
+      case Statement.Show show -> new Showing(show.name(), session.variables().current());
       case Statement.Deallocate(var name) -> deallocate(session, name);
       case Statement.DiscardAll _ -> discardAll(session);
       case Statement.Nothing(var tag) -> Execution.done(tag);

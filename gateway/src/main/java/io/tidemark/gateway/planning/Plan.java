@@ -9,6 +9,7 @@ import io.tidemark.sql.BoundStatement;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +68,9 @@ public record Plan(
           new Plan(
               statement,
               types,
-              List.of(new Column(show.name(), SqlType.TEXT)),
+              (show.name().equals("all") ? Stream.of("name", "setting") : Stream.of(show.name()))
+                  .map(name -> new Column(name, SqlType.TEXT))
+                  .toList(),
               null,
               List.of(),
               false);

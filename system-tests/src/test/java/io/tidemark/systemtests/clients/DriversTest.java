@@ -109,6 +109,7 @@ class DriversTest {
     psql("DROP SOURCE events");
     assertThat(source).contains("n|integer", "Server: kafka").doesNotContain("hidden");
     assertThat(psql("\\l")).contains("tidemark|tidemark|UTF8|C|C");
+    assertThat(psql("SHOW ALL")).contains("TimeZone|UTC");
     assertThat(psql("\\dn")).contains("public|", "tidemark|");
     assertThat(psql("\\dt+ tidemark.*")).contains("tidemark|nodes|table");
     assertThat(psql("\\du")).contains("tidemark|Superuser");

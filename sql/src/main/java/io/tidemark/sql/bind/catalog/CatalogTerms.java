@@ -220,18 +220,21 @@ public final class CatalogTerms {
             quoted(value, "\""));
       }
       case "quote_literal" -> quoted(binding.typing().settle(arguments.getFirst()), "'");
-      case "pg_size_pretty", "json_build_object" -> refusedIfReached(name, arguments);
+      case "pg_size_pretty" -> {
+        Expr size = id(arguments.getFirst());
+        yield choose(
+            Exprs.isNotNull(size), refusedIfReached(name, size), Exprs.nullOf(SqlType.TEXT));
+      }
+      case "json_build_object" -> refusedIfReached(name, arguments.getLast());
       default -> null;
     };
   }
 
-  /** Clients apply these to things that are never there, so they give NULL for NULL or fail. */
-  private Expr refusedIfReached(String name, List<Expr> arguments) {
-    Expr value = binding.typing().settle(arguments.getLast());
-    Expr refusal =
-        failure(SqlState.FEATURE_NOT_SUPPORTED, text("the function " + name + " is not supported"));
-    return choose(
-        Exprs.isNotNull(value), Terms.cast(refusal, SqlType.TEXT), Exprs.nullOf(SqlType.TEXT));
+  /** Clients apply some functions only to what is never there. Each fails for any actual row. */
+  private Expr refusedIfReached(String name, Expr argument) {
+    Expr message =
+        binding.typing().call("concat", text(name + " is not supported, as for "), argument);
+    return Terms.cast(failure(SqlState.FEATURE_NOT_SUPPORTED, message), SqlType.TEXT);
   }
 
   private static Expr quoted(Expr value, String quote) {
