@@ -102,7 +102,7 @@ public final class Worker {
     this.connectors = connectors;
     storeOpener = Stores.opener(platform, settings.storeBytes());
     control = platform.newLoop("worker");
-    copyLoop = platform.newLoop("copy");
+    copyLoop = platform.newBulkLoop("copy");
     Utilisation utilisation = new Utilisation(platform.clock());
     uplink = new Uplink(platform, control, () -> settings.roster().get().coordinators());
     reports =

@@ -89,8 +89,9 @@ final class Balance {
    * Lowers the weights of the members that hold the others up, and returns the worst of them.
    *
    * @param generationNanos how long the generation has run, and so how settled the figures are
+   * @param trailing whether live events wait; if not, a busy node only spends spare time on a build
    */
-  Optional<NodeId> relieve(Placement placement, long generationNanos) {
+  Optional<NodeId> relieve(Placement placement, long generationNanos, boolean trailing) {
     Map<NodeId, Double> sample = new LinkedHashMap<>();
     placement.memberNodes().stream()
         .filter(workers::isUp)
@@ -102,7 +103,7 @@ final class Balance {
             .filter(
                 node -> loads.of(node) > SATURATED && loads.beside(node) < HELD_UP * loads.of(node))
             .toList();
-    if (strained.isEmpty() || generationNanos < RELIEVE_AFTER_NANOS) {
+    if (strained.isEmpty() || !trailing || generationNanos < RELIEVE_AFTER_NANOS) {
       return Optional.empty();
     }
     strained.forEach(
