@@ -34,7 +34,7 @@ public final class OverloadCommand implements Callable<Integer> {
   private static final int AFTERMATH_SECONDS = 60;
   private static final int FLOOD_SECONDS = 300;
   private static final int MANY_KEYS = 50_000;
-  private static final int TARGET_MISSED = 3;
+  static final int TARGET_MISSED = 3;
   private static final long REGULAR_COMMIT_MILLIS = 1000;
   private static final long TROUBLED_COMMIT_MILLIS = 5000;
 
@@ -65,6 +65,12 @@ public final class OverloadCommand implements Callable<Integer> {
       description =
           "all-at-once: a shell command that slows the disk of process $NODE_PID until it gets SIGTERM. Default: no disk is slow.")
   private @Nullable String slowDisk;
+
+  @Option(
+      names = "--crowd",
+      description =
+          "spike, all-at-once: leaves the additional queries to `bench crowd` on other machines.")
+  private boolean crowd;
 
   @Option(
       names = "--best",
@@ -174,8 +180,8 @@ public final class OverloadCommand implements Callable<Integer> {
         List.of(trouble));
   }
 
-  private static Script spike() {
-    Spike spike = new Spike();
+  private Script spike() {
+    Spike spike = new Spike(crowd);
     return new Script(
         Spike.LENGTH.toSeconds() + AFTERMATH_SECONDS,
         (timeline, start) -> spike.judge(timeline.between(start, start + Spike.LENGTH.toMillis())),
@@ -183,7 +189,7 @@ public final class OverloadCommand implements Callable<Integer> {
   }
 
   private Script allAtOnce() {
-    List<Trouble> troubles = new ArrayList<>(List.of(new Spike(), hotItems(MANY_KEYS)));
+    List<Trouble> troubles = new ArrayList<>(List.of(new Spike(crowd), hotItems(MANY_KEYS)));
     if (slowDisk != null) {
       troubles.add(new Slowdown(slowDisk));
     }

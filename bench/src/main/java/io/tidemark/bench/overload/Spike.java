@@ -17,17 +17,23 @@ import org.jspecify.annotations.Nullable;
 /** Ten times the queries for a minute, from as many connections again, with twenty full scans. */
 final class Spike implements Trouble {
   static final Duration LENGTH = Duration.ofMinutes(1);
+  static final long P99_MILLIS = 50;
 
   private static final int FACTOR = 10;
   private static final int SCANS = 20;
   private static final Duration BETWEEN_SCANS = Duration.ofSeconds(1);
   private static final Duration SCAN_PATIENCE = Duration.ofMinutes(5);
-  private static final long P99_MILLIS = 50;
 
   private final Queue<Auditor.Audit> audits = new ConcurrentLinkedQueue<>();
   private final Queue<String> scanFailures = new ConcurrentLinkedQueue<>();
+  private final boolean crowd;
   private @Nullable QueryLoad load;
   private long normalRate;
+
+  /** With {@code crowd}, other machines send the additional queries. */
+  Spike(boolean crowd) {
+    this.crowd = crowd;
+  }
 
   @Override
   public void prepare(Stage stage) {
@@ -37,8 +43,8 @@ final class Spike implements Trouble {
         new QueryLoad(
             job.marketplace(),
             job.gateways(),
-            (FACTOR - 1) * normalRate,
-            job.connections(),
+            crowd ? 0 : (FACTOR - 1) * normalRate,
+            crowd ? 1 : job.connections(),
             job.marketplace().schedule().startMillis(),
             stage.queries());
   }
@@ -65,7 +71,7 @@ final class Spike implements Trouble {
 
   List<Target> judge(Timeline during) {
     long slowestScan = audits.stream().mapToLong(audit -> audit.took().toSeconds()).max().orElse(0);
-    long refusedScans = scanFailures.stream().filter(Monitor::isRefusal).count();
+    long refusedScans = scanFailures.stream().filter(Answers::isRefusal).count();
     return List.of(
         during.staysFresh(),
         Target.atMost("p99 of answered queries", during.answeredP99Millis(), P99_MILLIS, "ms"),

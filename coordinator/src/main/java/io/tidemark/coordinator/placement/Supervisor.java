@@ -141,7 +141,8 @@ public final class Supervisor {
 
   /** Returns why a new generation would spread the work better, if it would. */
   public Optional<String> wantsHandover(Placement placement, long generationNanos) {
-    Optional<NodeId> relieved = balance.relieve(placement, generationNanos, isCatchingUp(placement));
+    Optional<NodeId> relieved =
+        balance.relieve(placement, generationNanos, isCatchingUp(placement));
     if (relieved.isPresent()) {
       return Optional.of(relieved.get() + " cannot keep up");
     }
