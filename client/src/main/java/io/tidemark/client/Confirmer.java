@@ -32,14 +32,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Confirmer {
   /** The pause before asking again for an epoch that the last round named but did not bring. */
-  private static final Duration UNTIL_LEARNED = Duration.ofNanos(500_000);
+  private static final long UNTIL_LEARNED_NANOS = 500_000;
 
   /** A round that has taken twice the usual time and this much more is put to all coordinators. */
   private static final long HEDGE_NANOS = Duration.ofNanos(400_000).toNanos();
 
   private static final long ASK_ALL_NANOS = Duration.ofMillis(15).toNanos();
   private static final long GIVE_UP_NANOS = Duration.ofSeconds(3).toNanos();
-  private static final long BUSY_ROUNDS_PER_EPOCH = 50;
+  private static final long BUSY_ROUNDS_PER_EPOCH = 20;
   private static final long NOT_ASKED = -1;
 
   private final Network network;
@@ -59,6 +59,7 @@ final class Confirmer {
   private long rounds;
   private long roundsAtAnnouncement;
   private long usualNanos;
+  private long nextRoundNanos;
 
   /** Queries that share their rounds. */
   private static final class Group {
@@ -79,6 +80,7 @@ final class Confirmer {
     final List<NodeId> answered = new ArrayList<>();
     long askedNanos;
     long highestEpoch;
+    long periodNanos;
     boolean hedged;
 
     Round(
@@ -106,6 +108,7 @@ final class Confirmer {
     // Answers to an earlier process of this node must not pass for answers to this one.
     this.rounds = platform.newRandom().nextLong();
     this.roundsAtAnnouncement = rounds;
+    this.nextRoundNanos = clock.nanos();
   }
 
   void confirm(Executor executor, Confirmation callback) {
@@ -117,7 +120,7 @@ final class Confirmer {
       }
       arriving.callbacks.computeIfAbsent(executor, _ -> new ArrayList<>()).add(callback);
       slow = round;
-      if (slow == null ? scheduled : !isToBeHedged(slow)) {
+      if (slow == null ? scheduled || !isDueElseSchedule() : !isToBeHedged(slow)) {
         return;
       }
       if (slow != null) {
@@ -130,6 +133,16 @@ final class Confirmer {
     } else {
       ask(unasked, slow);
     }
+  }
+
+  /** Returns whether the next round may start now, and otherwise has it start when it may. */
+  private boolean isDueElseSchedule() {
+    long pauseNanos = nextRoundNanos - clock.nanos();
+    if (pauseNanos > 0) {
+      scheduled = true;
+      loop.schedule(Duration.ofNanos(pauseNanos), this::startRound);
+    }
+    return pauseNanos <= 0;
   }
 
   private boolean isToBeHedged(Round current) {
@@ -153,6 +166,7 @@ final class Confirmer {
       }
       current.answered.add(coordinator);
       current.highestEpoch = Math.max(current.highestEpoch, answer.highestEpoch());
+      current.periodNanos = Math.max(current.periodNanos, answer.periodNanos());
       if (current.answered.size() < witnesses.majority()) {
         return;
       }
@@ -175,14 +189,12 @@ final class Confirmer {
           !groups.isEmpty()
               && feed.knowledge(feed.newest()).epoch() > current.request.knowledge().epoch();
 
-      scheduled = arriving != null || !groups.isEmpty();
+      nextRoundNanos = current.startedNanos + (learned ? 0 : current.periodNanos);
       if (!groups.isEmpty() && !learned) {
         quickest = witnesses.coordinators();
+        nextRoundNanos = clock.nanos() + UNTIL_LEARNED_NANOS;
       }
-      startsNext = scheduled && (groups.isEmpty() || learned);
-      if (scheduled && !startsNext) {
-        loop.schedule(UNTIL_LEARNED, this::startRound);
-      }
+      startsNext = (arriving != null || !groups.isEmpty()) && isDueElseSchedule();
     }
     if (told != null) {
       served.forEach(group -> serve(group, told));
@@ -215,7 +227,9 @@ final class Confirmer {
   void tick() {
     List<Group> expired = new ArrayList<>();
     Round repeated = null;
+    boolean paused;
     synchronized (this) {
+      paused = scheduled;
       long now = clock.nanos();
       groups.stream().filter(group -> now - group.sinceNanos > GIVE_UP_NANOS).forEach(expired::add);
       groups.removeAll(expired);
@@ -242,10 +256,10 @@ final class Confirmer {
     expired.forEach(group ->
         group.callbacks.forEach((executor, own) ->
             executor.execute(() -> own.forEach(callback -> callback.failed(cause)))));
-    if (repeated == null) {
-      startRound();
-    } else {
+    if (repeated != null) {
       ask(roster.get().coordinators(), repeated);
+    } else if (!paused) {
+      startRound();
     }
   }
 

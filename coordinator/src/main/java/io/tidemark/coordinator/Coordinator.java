@@ -78,7 +78,7 @@ public final class Coordinator {
     loop = platform.newLoop("coordinator");
     workers = new Workers(platform.clock(), network);
     gateways = new Gateways(platform.clock());
-    witness = new EpochWitness(network);
+    witness = new EpochWitness(network, platform.clock());
     reporter = new Reporter(platform, workers, gateways);
     tickedNanos = platform.clock().nanos();
   }

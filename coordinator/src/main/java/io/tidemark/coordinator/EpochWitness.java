@@ -3,6 +3,7 @@ package io.tidemark.coordinator;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,13 +17,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class EpochWitness {
   private final Network network;
+  private final Clock clock;
+  private final RoundPeriod period;
   private final AtomicLong highestEpoch = new AtomicLong();
   private volatile @Nullable Testimony testimony;
 
   private record Testimony(int era, Announcement announcement) {}
 
-  EpochWitness(Network network) {
+  EpochWitness(Network network, Clock clock) {
     this.network = network;
+    this.clock = clock;
+    this.period = new RoundPeriod(clock.nanos());
   }
 
   /**
@@ -52,7 +57,11 @@ final class EpochWitness {
           gateway,
           Channel.GATEWAY,
           new ToGateway.Confirmed(
-              request.round(), current.era, highest, latest.updateFor(request.knowledge())));
+              request.round(),
+              current.era,
+              highest,
+              gateway.equals(network.self()) ? 0 : period.afterRound(clock.nanos()),
+              latest.updateFor(request.knowledge())));
     }
   }
 }

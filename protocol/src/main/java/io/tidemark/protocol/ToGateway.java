@@ -20,8 +20,13 @@ public sealed interface ToGateway {
       List<PlacementChange> placement)
       implements ToGateway {}
 
-  /** Answers {@link ToCoordinator.Confirm}, with an update if the gateway is behind. */
-  record Confirmed(long round, int era, long highestEpoch, @Nullable Update update)
+  /**
+   * Answers {@link ToCoordinator.Confirm}, with an update if the gateway is behind.
+   *
+   * @param periodNanos how long after the start of this round the gateway may start its next
+   */
+  record Confirmed(
+      long round, int era, long highestEpoch, long periodNanos, @Nullable Update update)
       implements ToGateway {}
 
   /** Answers {@link ToCoordinator.Submit}. */
