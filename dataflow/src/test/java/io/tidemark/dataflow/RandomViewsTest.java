@@ -74,6 +74,11 @@ class RandomViewsTest {
         "SELECT k, t FROM %s a WHERE NOT EXISTS (SELECT 1 FROM events e WHERE e.v = a.k + 990)",
         "SELECT t FROM %s a WHERE v IN (SELECT v + 1 FROM events)",
         "SELECT DISTINCT ON (k) k, v FROM %s ORDER BY k, v DESC",
+        "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY m) p FROM (SELECT k, v % 20 m, max(v), count(*) FROM %s GROUP BY 1, 2) g) r WHERE p <= 2",
+        "SELECT * FROM (SELECT *, rank() OVER (PARTITION BY k ORDER BY c DESC) p FROM (SELECT k, v % 20 m, count(*) c, sum(v) FROM %s GROUP BY 1, 2) g) r WHERE p <= 2",
+        "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY c DESC NULLS LAST, m) p FROM (SELECT k, v % 20 m, max(v) c, sum(v) FROM %s GROUP BY 1, 2) g) r WHERE p <= 3",
+        "SELECT * FROM (SELECT *, dense_rank() OVER (PARTITION BY k ORDER BY c) p FROM (SELECT k, v % 20 m, min(v % 90) c FROM %s GROUP BY 1, 2) g) r WHERE p <= 3",
+        "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY t DESC, v) p FROM %s) r WHERE p <= 5",
         "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY c DESC, v) p FROM (SELECT k, v, count(*) c FROM %s GROUP BY k, v) g) r WHERE p BETWEEN 2 AND 4",
         "SELECT v, sum(n) AS total FROM %s GROUP BY v ORDER BY total DESC, v LIMIT 3"
       })

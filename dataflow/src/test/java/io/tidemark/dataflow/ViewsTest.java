@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.dataflow.layout.StoredLayout;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.Random;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -298,5 +303,43 @@ class ViewsTest {
             "sales",
             IntStream.range(0, 17_000).mapToObj(i -> "1," + i + ",0,").toArray(String[]::new));
     assertThatThrownBy(() -> engine.commit().read("v")).hasMessageContaining("250 million pairs");
+  }
+
+  @Test
+  void distinctIntegersAreCountedInSparseAndInFullBlocks() {
+    view("v", "SELECT count(DISTINCT day) FROM sales");
+    Random random = new Random(1);
+    Set<Long> seen = new HashSet<>();
+    for (int epoch = 0; epoch < 12; epoch++) {
+      long[] days = LongStream.concat(random.longs(400, -5000, 3000), random.longs(20)).toArray();
+      Arrays.stream(days).forEach(seen::add);
+      engine.insert(
+          "sales", Arrays.stream(days).mapToObj(day -> "1," + day + ",0,").toArray(String[]::new));
+      assertThat(engine.commit().read("v")).containsExactly(Integer.toString(seen.size()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 1 << 30})
+  void timedEventsAreLoggedInChunksAndAllMeetALatePartner(long fanOutBytes) {
+    engine
+        .limitFanOut(fanOutBytes)
+        .create(Sql.source("clicks", "k bigint, ts timestamp, v bigint"));
+    view("v", "SELECT count(ts), sum(v * n) FROM clicks JOIN t USING (k)");
+    int rows = 0;
+    for (int size : new int[] {1, 10, 100, 1, 3000, 1, 888}) {
+      engine
+          .insert(
+              "clicks",
+              IntStream.range(rows, rows + size)
+                  .mapToObj(i -> i % 2 + ",2027-01-01," + i)
+                  .toArray(String[]::new))
+          .commit();
+      rows += size;
+    }
+    assertThat(engine.storedRows()).isLessThan(40);
+    assertThat(engine.insert("t", "0,1,0", "1,1,0").commit().read("v"))
+        .containsExactly("4001,8002000");
+    assertThat(engine.delete("t", "0,1,0").commit().read("v")).containsExactly("2000,4000000");
   }
 }

@@ -18,6 +18,7 @@ import org.apache.flink.table.api.StatementSet;
 import org.apache.flink.table.api.TableDescriptor;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.api.TableResult;
+import org.apache.flink.util.ExceptionUtils;
 
 /**
  * The entry point of {@code bin/tidemark peer SCRIPT WARMUP_SECONDS}. It computes the script's
@@ -47,6 +48,12 @@ public final class Peer {
       return;
     }
     Peer peer = new Peer(Files.readString(Path.of(arguments[0])));
+    // Flink's threads would keep the process alive after a failure.
+    Thread.currentThread()
+        .setUncaughtExceptionHandler((_, failure) -> {
+          System.out.println(ExceptionUtils.stringifyException(failure));
+          Runtime.getRuntime().halt(1);
+        });
     peer.warmUp(Long.parseLong(arguments[1]));
     peer.measure();
   }

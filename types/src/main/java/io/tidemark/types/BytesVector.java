@@ -75,6 +75,22 @@ public final class BytesVector extends Vector {
   }
 
   @Override
+  public void select(Vector source, int[] rows, int count) {
+    BytesVector from = (BytesVector) source;
+    reset(count);
+    data = from.data;
+    used = from.used;
+    for (int i = 0; i < count; i++) {
+      starts[i] = from.starts[rows[i]];
+      lengths[i] = from.lengths[rows[i]];
+    }
+    for (int i = 0; from.hasNulls && i < count; i++) {
+      nulls[i] = from.nulls[rows[i]];
+    }
+    hasNulls = from.hasNulls;
+  }
+
+  @Override
   void grow(int capacity) {
     starts = Arrays.copyOf(starts, capacity);
     lengths = Arrays.copyOf(lengths, capacity);

@@ -93,6 +93,15 @@ public abstract sealed class Vector
     }
   }
 
+  /**
+   * Becomes the rows {@code rows[0..count)} of a vector of the same class. It may share that one's
+   * memory, so it lasts only as long, and must be given no other values from then on.
+   */
+  public void select(Vector source, int[] rows, int count) {
+    clear();
+    gather(source, rows, count);
+  }
+
   /** Overwrites a row that is not NULL with one row of a vector of the same class. */
   public final void setFrom(int row, Vector source, int sourceRow) {
     if (source.nulls[sourceRow]) {

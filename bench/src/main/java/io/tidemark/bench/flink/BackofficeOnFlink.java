@@ -7,8 +7,9 @@ import java.util.stream.Stream;
 
 /** Runs Marrowgate's back office and main job on Flink. */
 public final class BackofficeOnFlink {
+  /** The changelog writes a ranking's whole partition at each change, and soon fills the disk. */
   private static final Tuning BEST =
-      Tuning.parse("state=changelog,phases=1,batch=50000,collector=Parallel");
+      Tuning.parse("state=heap,phases=1,batch=50000,collector=Parallel");
 
   private BackofficeOnFlink() {}
 

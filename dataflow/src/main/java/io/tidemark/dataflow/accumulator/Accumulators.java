@@ -23,12 +23,18 @@ public final class Accumulators {
     }
     SqlType type = inputTypes.get(call.argument());
     return switch (call.function()) {
-      case COUNT -> call.distinct() ? new DistinctCount(type, retractable) : new Count();
+      case COUNT -> call.distinct() ? distinctCount(type, retractable) : new Count();
       case SUM -> call.distinct() ? new DistinctSum(type, retractable) : sum(type, retractable);
       case MIN -> extreme(type, false, retractable);
       case MAX -> extreme(type, true, retractable);
       case COLLECT -> new Collect(call.distinct());
     };
+  }
+
+  private static Accumulator distinctCount(SqlType type, boolean retractable) {
+    return !retractable && Vector.of(type) instanceof LongVector
+        ? new DistinctIntegers(type)
+        : new DistinctCount(type, retractable);
   }
 
   static Accumulator sum(SqlType type, boolean retractable) {

@@ -142,13 +142,17 @@ abstract class SetAccumulator extends Accumulator {
   public void spill(BytesVector groupKeys, ShardWriter state, TableId table) {
     sideKeys.clear();
     for (int group = 0; group < groupKeys.size; group++) {
-      if (spilled[group] > 0 || values.bytes(group, TYPICAL_ENTRY_OVERHEAD) > MAX_INLINE_BYTES) {
+      if (mustSpill(group)) {
         takeEntries(groupKeys, group);
       }
     }
     if (sideKeys.size > 0) {
       updateSideTable(state, table);
     }
+  }
+
+  final boolean mustSpill(int group) {
+    return spilled[group] > 0 || values.bytes(group, TYPICAL_ENTRY_OVERHEAD) > MAX_INLINE_BYTES;
   }
 
   private void takeEntries(BytesVector groupKeys, int group) {

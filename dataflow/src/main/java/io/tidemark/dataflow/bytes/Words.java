@@ -50,6 +50,11 @@ public final class Words {
     return lowBytes(load(data, at), Math.min(length, Long.BYTES));
   }
 
+  /** Returns the first word of a slice as a number that sorts as its bytes do. */
+  public static long sortable(byte[] data, int at, int length) {
+    return Long.reverseBytes(prefix(data, at, length)) ^ Long.MIN_VALUE;
+  }
+
   public static boolean equal(byte[] left, int leftAt, byte[] right, int rightAt, int length) {
     int done = 0;
     for (; length - done > Long.BYTES; done += Long.BYTES) {

@@ -2,10 +2,8 @@ package io.tidemark.dataflow.exchange;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.Vector;
 import io.tidemark.types.codec.Hashing;
 import io.tidemark.types.codec.KeyCodec;
 import java.util.List;
@@ -15,13 +13,12 @@ import org.jspecify.annotations.Nullable;
 public final class Partitioner {
   private final int shardCount;
   private final @Nullable KeyCodec prefix;
-  private final Vector[] prefixColumns;
+
   private int[] shards = {};
 
   private Partitioner(int shardCount, @Nullable KeyCodec prefix) {
     this.shardCount = shardCount;
     this.prefix = prefix;
-    prefixColumns = Batch.vectorsOf(prefix == null ? List.of() : prefix.types());
   }
 
   public static Partitioner byWholeKey(int shardCount) {
@@ -43,24 +40,16 @@ public final class Partitioner {
   /** Returns each key's shard, valid until the next call. The empty key's is the singleton. */
   public int[] shardsOf(BytesVector keys) {
     shards = Scratch.atLeast(shards, keys.size);
-    int[] lengths = prefix == null ? keys.lengths : prefixLengths(prefix, keys);
+    int[] lengths = keys.lengths;
+    if (prefix != null) {
+      prefix.measure(keys, shards);
+      lengths = shards;
+    }
     for (int row = 0; row < keys.size; row++) {
       long hash = Hashing.hash(keys.data, keys.starts[row], lengths[row]);
       // The high bits, because hash tables within a shard go by the low ones.
       int shard = (int) (((hash >>> Integer.SIZE) * shardCount) >>> Integer.SIZE);
       shards[row] = lengths[row] == 0 ? Dataflow.SINGLETON_SHARD : shard;
-    }
-    return shards;
-  }
-
-  private int[] prefixLengths(KeyCodec codec, BytesVector keys) {
-    System.arraycopy(keys.starts, 0, shards, 0, keys.size);
-    for (Vector column : prefixColumns) {
-      column.clear();
-    }
-    codec.decodeAt(keys.data, shards, keys.size, prefixColumns);
-    for (int row = 0; row < keys.size; row++) {
-      shards[row] -= keys.starts[row];
     }
     return shards;
   }

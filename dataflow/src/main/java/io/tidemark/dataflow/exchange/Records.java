@@ -3,7 +3,6 @@ package io.tidemark.dataflow.exchange;
 import io.tidemark.dataflow.bytes.Varint;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.types.BytesVector;
-import java.util.function.IntPredicate;
 
 /**
  * Keys with their values, as they travel in parcels. A record is its channel, which names the
@@ -102,16 +101,12 @@ public final class Records {
     return keys.size;
   }
 
-  /** Returns a copy of some records. */
-  public Records where(IntPredicate chosen) {
-    Records copy = new Records();
-    for (int row = 0; row < size(); row++) {
-      if (chosen.test(row)) {
-        copy.keys.addFrom(keys, row);
-        copy.values.addFrom(values, row);
-      }
-    }
-    return copy;
+  /** Returns some of the records, which last as long as these. */
+  public Records select(int[] rows) {
+    Records some = new Records();
+    some.keys.select(keys, rows, rows.length);
+    some.values.select(values, rows, rows.length);
+    return some;
   }
 
   void clear() {

@@ -44,29 +44,39 @@ public sealed interface Node {
   /** A join, with a table for each input, and after each a part for its overflow. */
   record Joining(List<Input> inputs, Rel.Join join, List<TableId> tables, TableId backlog)
       implements Node {
-    public boolean rightRetracts() {
-      return inputs.getLast().traits().retractable();
+    public List<Boolean> retracts() {
+      return inputs.stream().map(input -> input.traits().retractable()).toList();
     }
   }
 
   /** Lets through the rows of each shard that have a chance in a top-N over all shards. */
-  record Sifting(Input input, Rel.TopN topN, TableId table) implements Unary {}
+  record Sifting(Input input, Rel.TopN topN, TableId table) implements Top {}
 
-  /** The few top rows of each partition, of an input that never retracts or has a unique key. */
-  record Listing(Input input, Rel.TopN topN, TableId table, TableId reserve) implements Unary {
-    /** Returns the unique key, if rows can be retracted and so must all be kept. */
+  /** A top-N, or a part of one. */
+  sealed interface Top extends Unary {
+    Rel.TopN topN();
+
+    /** Returns whether a row that has lost its place cannot win it back without coming again. */
+    default boolean forgetsLosers() {
+      return !input().traits().retractable();
+    }
+  }
+
+  /**
+   * The few top rows of each partition, of an input that forgets its losers or has a unique key.
+   *
+   * @param input has all columns as its key, in the order of the ranking
+   */
+  record Listing(Input input, Rel.TopN topN, TableId table, TableId reserve, boolean forgetsLosers)
+      implements Top {
+    /** Returns the unique key, if all rows must be kept. */
     public Optional<List<Integer>> reserveKey() {
-      return Optional.ofNullable(input.traits().uniqueKey())
-          .filter(_ -> input.traits().retractable());
+      return Optional.ofNullable(input.traits().uniqueKey()).filter(_ -> !forgetsLosers);
     }
   }
 
   /** The top rows of each partition. */
-  record Ranking(Input input, Rel.TopN topN, TableId table) implements Unary {
-    public boolean seesRetractions() {
-      return input.traits().retractable();
-    }
-  }
+  record Ranking(Input input, Rel.TopN topN, TableId table, boolean forgetsLosers) implements Top {}
 
   /**
    * Lets rows through while some conditions on {@code now()} hold.

@@ -6,6 +6,7 @@ import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.time.TimeCondition;
 import io.tidemark.dataflow.topn.CandidateFilter;
 import io.tidemark.dataflow.topn.ListedTopN;
+import io.tidemark.dataflow.topn.TopNOperator;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
@@ -69,6 +70,12 @@ final class ViewCompiler {
         && nodes.getLast() instanceof Node.Grouping grouping) {
       return storedIn(grouping, rows.getFirst().pipeline());
     }
+    if (rows.size() == 1
+        && rows.getFirst().origin() instanceof Edge.Upstream
+        && nodes.getLast() instanceof Node.Listing listing
+        && showsItsLists(listing, rows.getFirst().pipeline())) {
+      return storedIn(listing, rows.getFirst());
+    }
     return storedApart(rows);
   }
 
@@ -87,6 +94,24 @@ final class ViewCompiler {
             grouping.firstSidePart());
     nodes.set(nodes.size() - 1, stored);
     return new ViewGraph(view, List.copyOf(nodes), output, traitsOf(stored).after(output));
+  }
+
+  private static boolean showsItsLists(Node.Listing listing, Pipeline output) {
+    List<Integer> partition = listing.topN().partition();
+    return output.onlyCopies() && output.copiesOf(partition).size() == partition.size();
+  }
+
+  /** Makes the lists of a top-N the view's table. */
+  private ViewGraph storedIn(Node.Listing listing, Edge output) {
+    nodes.set(
+        nodes.size() - 1,
+        new Node.Listing(
+            listing.input(),
+            listing.topN(),
+            new TableId(view.id(), ViewGraph.STORED_PART, false),
+            listing.reserve(),
+            listing.forgetsLosers()));
+    return new ViewGraph(view, List.copyOf(nodes), output.pipeline(), output.traits());
   }
 
   /** Stores the rows in the shards where they already are, if their columns tell which. */
@@ -258,16 +283,31 @@ final class ViewCompiler {
             && input.edges().getFirst().origin() instanceof Edge.Upstream(int node)
             && nodes.get(node) instanceof Node.Sifting;
     Traits traits = input.traits();
+    boolean forgetsLosers = !traits.retractable() || climbs(topN, input.edges());
     Node node =
-        ListedTopN.suits(topN) && (!traits.retractable() || traits.uniqueKey() != null)
-            ? new Node.Listing(input, topN, newTable(false), newTable(true))
-            : new Node.Ranking(input, topN, newTable(!sifted));
+        ListedTopN.suits(topN) && (forgetsLosers || traits.uniqueKey() != null)
+            ? new Node.Listing(
+                new Input(input.edges(), input.placement(), TopNOperator.totalOrder(topN)),
+                topN,
+                newTable(false),
+                newTable(true),
+                forgetsLosers)
+            : new Node.Ranking(input, topN, newTable(!sifted), forgetsLosers);
     boolean onePerPartition = topN.ranking() == Rel.Ranking.ROW_NUMBER && topN.limit() == 1;
     return add(
         node,
         topN.types(),
         new Traits(
             input.placement(), onePerPartition ? topN.partition() : traits.uniqueKey(), true));
+  }
+
+  /** A view that skips loses a group for good when its result fails. */
+  private boolean climbs(Rel.TopN topN, List<Edge> rows) {
+    return rows.size() == 1
+        && !SkippedRows.areKept(view)
+        && rows.getFirst().origin() instanceof Edge.Upstream(int node)
+        && nodes.get(node) instanceof Node.Grouping grouping
+        && Climbing.holds(topN, grouping, rows.getFirst().pipeline());
   }
 
   /** Spares the singleton shard most rows, if they never go away or can be read again. */

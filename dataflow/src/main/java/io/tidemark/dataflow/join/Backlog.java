@@ -3,17 +3,12 @@ package io.tidemark.dataflow.join;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.bytes.Counts;
-import io.tidemark.dataflow.pipeline.Exprs;
-import io.tidemark.dataflow.pipeline.RowPicker;
+import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
-import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.SqlType;
-import io.tidemark.types.codec.RowCodec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,27 +25,26 @@ public final class Backlog {
   private static final int MAX_ENTRY_BYTES = 8 << 10;
 
   /** Some changes of one side, all of one sign. */
-  record Entry(int side, Batch changes) {}
+  record Entry(int side, Records changes) {}
 
   /** Where an entry's pairing stopped, and how many matches its changes had by then. */
   record Progress(SideTable.Position position, long[] matches) {}
 
   private final TableId table;
-  private final List<Side> sides;
+
   private final BytesVector keys = new BytesVector();
   private final BytesVector values = new BytesVector();
   private long first;
   private long next;
   private @Nullable Progress progress;
 
-  Backlog(TableId table, List<Side> sides) {
+  Backlog(TableId table) {
     this.table = table;
-    this.sides = sides;
   }
 
   /** Returns whether a join has work in a shard even if no rows come. */
   public static boolean exists(TableId table, ShardWriter state) {
-    Backlog backlog = new Backlog(table, List.of());
+    Backlog backlog = new Backlog(table);
     backlog.load(state);
     return !backlog.isEmpty();
   }
@@ -90,33 +84,25 @@ public final class Backlog {
     progress = null;
   }
 
-  /** Adds a side's loaded changes. Retractions go first, so that unique keys stay unique. */
-  void add(int side, Batch input, ShardWriter state) {
-    Changes changes = sides.get(side).changes;
-    List<SqlType> types = sides.get(side).types;
-    RowPicker picker = new RowPicker(types, Exprs.allColumns(types.size()));
-    RowCodec codec = RowCodec.of(types);
-    int[] rows = new int[MAX_ENTRY_ROWS];
-    long[] weights = new long[MAX_ENTRY_ROWS];
+  /** Adds a side's changes. Retractions go first, so that unique keys stay unique. */
+  void add(int side, Changes changes, ShardWriter state) {
+    BytesVector entry = new BytesVector();
     for (int sign : new int[] {-1, 1}) {
       for (int change = 0; change < changes.size(); ) {
-        int count = 0;
-        for (int bytes = 0;
-            change < changes.size() && count < MAX_ENTRY_ROWS && bytes < MAX_ENTRY_BYTES;
+        int length = 0;
+        for (int count = 0;
+            change < changes.size() && count < MAX_ENTRY_ROWS && length < MAX_ENTRY_BYTES;
             change++) {
           if (Long.signum(changes.weights[change]) == sign) {
-            rows[count] = changes.inputRows[change];
-            weights[count++] = changes.weights[change];
-            bytes += changes.rows().lengths[changes.rowOf(change)];
+            length =
+                Bucket.append(entry, length, changes.weights[change], 0, changes.rows(), change, 0);
+            count++;
           }
         }
-        if (count > 0) {
-          byte[] entry =
-              codec.encodeBatch(
-                  new Batch(picker.pick(input, rows, count).columns(), count, weights));
+        if (length > 0) {
           write(
               next++,
-              ByteBuffer.allocate(1 + entry.length).put((byte) side).put(entry).array(),
+              ByteBuffer.allocate(1 + length).put((byte) side).put(entry.data, 0, length).array(),
               state);
         }
       }
@@ -125,10 +111,16 @@ public final class Backlog {
 
   Entry peek(ShardWriter state) {
     byte[] entry = requireNonNull(read(first, state));
-    return new Entry(
-        entry[0],
-        RowCodec.of(sides.get(entry[0]).types)
-            .decodeBatch(Arrays.copyOfRange(entry, 1, entry.length)));
+    BytesVector noKey = new BytesVector();
+    noKey.addWritten(0);
+    Page page = new Page();
+    Bucket.addTo(page, noKey, 0, entry, 1, entry.length);
+    Records changes = new Records();
+    for (int row = 0; row < page.size(); row++) {
+      changes.keys.addFrom(page.rows, row);
+      Counts.append(changes.values, page.counts[row]);
+    }
+    return new Entry(entry[0], changes);
   }
 
   @Nullable Progress progress() {
@@ -152,12 +144,12 @@ public final class Backlog {
     int room =
         progress == null
             ? 0
-            : Long.BYTES * (1 + progress.matches.length) + progress.position.row().length;
+            : Long.BYTES * (1 + progress.matches.length) + progress.position.after().length;
     ByteBuffer header = ByteBuffer.allocate(2 * Long.BYTES + room).putLong(first).putLong(next);
     if (progress != null) {
       header.putInt(progress.position.key()).putInt(progress.matches.length);
       Arrays.stream(progress.matches).forEach(header::putLong);
-      header.put(progress.position.row());
+      header.put(progress.position.after());
     }
     write(HEADER, header.array(), state);
   }

@@ -1,11 +1,14 @@
 package io.tidemark.dataflow.join;
 
+import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.types.Batch;
+import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import io.tidemark.types.codec.KeyCodec;
 import java.util.Arrays;
 import java.util.List;
 
@@ -14,16 +17,18 @@ final class Changes {
   static final int NONE = -1;
 
   private final RowFormat format;
+  private final KeyCodec keyCodec;
   private final int[] nullRejectingColumns;
   private final KeyTable distinctRows = new KeyTable();
   private final KeyTable distinctKeys = new KeyTable();
-  private int size;
-  private int[] rowNumbers = {};
+  private final BytesVector rows = new BytesVector();
+  private final BytesVector rowKeys = new BytesVector();
+  private Vector[] columns = {};
+  private int[] numbers = {};
+  private int[] inputRows = {};
   private int[] counts = {};
   private long[] bytes = {};
-
-  /** For each change, a row of the input that has its values. */
-  int[] inputRows = {};
+  private long allBytes;
 
   long[] weights = {};
 
@@ -36,20 +41,29 @@ final class Changes {
   /** For each change, the next one with its key. */
   int[] next = {};
 
-  Changes(RowFormat format, List<Integer> nullRejectingColumns) {
-    this.format = format;
-    this.nullRejectingColumns = nullRejectingColumns.stream().mapToInt(Integer::intValue).toArray();
+  Changes(List<SqlType> types, List<Integer> key, boolean nullsMatch) {
+    format = new RowFormat(types, key);
+    keyCodec = KeyCodec.of(types, key);
+    nullRejectingColumns =
+        key.stream().filter(_ -> !nullsMatch).mapToInt(Integer::intValue).toArray();
   }
 
-  void load(Batch input) {
+  /** Takes rows that start with their join key. They must last for as long as the changes do. */
+  void load(Records input) {
     net(input);
-    matches = Scratch.atLeast(matches, size);
-    Arrays.fill(matches, 0, size, 0);
-    chain(input.columns());
+    columns = format.decodeWhole(rows, null, size());
+    matches = Scratch.atLeast(matches, size());
+    Arrays.fill(matches, 0, size(), 0);
+    chain();
   }
 
   int size() {
-    return size;
+    return rows.size;
+  }
+
+  /** Returns the size of all rows. */
+  long bytes() {
+    return allBytes;
   }
 
   int countOf(int key) {
@@ -65,60 +79,68 @@ final class Changes {
     return distinctKeys.keys();
   }
 
-  /** Returns the strings that {@link #rowOf} points into, each a join key and the rest of a row. */
+  /** Returns each change's join key and the rest of its row. */
   BytesVector rows() {
-    return distinctRows.keys();
+    return rows;
   }
 
-  int rowOf(int change) {
-    return rowNumbers[change];
+  Vector[] columns() {
+    return columns;
   }
 
-  private void net(Batch input) {
-    rowNumbers = Scratch.atLeast(rowNumbers, input.size());
+  private void net(Records input) {
+    numbers = Scratch.atLeast(numbers, input.size());
     inputRows = Scratch.atLeast(inputRows, input.size());
     weights = Scratch.atLeast(weights, input.size());
     Arrays.fill(weights, 0, input.size(), 0);
     distinctRows.clear();
-    distinctRows.intern(format.encodeWhole(input.columns(), null, input.size()), rowNumbers);
+    distinctRows.intern(input.keys, numbers);
     for (int row = 0; row < input.size(); row++) {
-      inputRows[rowNumbers[row]] = row;
-      weights[rowNumbers[row]] += input.weight(row);
+      inputRows[numbers[row]] = row;
+      weights[numbers[row]] += Counts.read(input.values, row);
     }
-    size = 0;
+    int size = 0;
     for (int number = 0; number < distinctRows.size(); number++) {
-      if (weights[number] != 0) {
-        rowNumbers[size] = number;
-        inputRows[size] = inputRows[number];
-        weights[size++] = weights[number];
-      }
+      inputRows[size] = inputRows[number];
+      weights[size] = weights[number];
+      size += weights[number] == 0 ? 0 : 1;
     }
+    rows.select(input.keys, inputRows, size);
   }
 
-  private void chain(Vector[] columns) {
-    first = Scratch.atLeast(first, size);
-    next = Scratch.atLeast(next, size);
-    Arrays.fill(first, 0, size, NONE);
-    counts = Scratch.atLeast(counts, size);
-    bytes = Scratch.atLeast(bytes, size);
-    Arrays.fill(counts, 0, size, 0);
-    Arrays.fill(bytes, 0, size, 0);
+  private void chain() {
+    int matchable = 0;
+    allBytes = 0;
+    for (int change = 0; change < size(); change++) {
+      inputRows[matchable] = change;
+      matchable += canMatch(change) ? 1 : 0;
+      allBytes += rows.lengths[change];
+    }
+    rowKeys.select(rows, inputRows, matchable);
+    keyCodec.measure(rowKeys, rowKeys.lengths);
     distinctKeys.clear();
-    BytesVector keys = format.encodeKeys(columns, inputRows, size);
-    for (int change = 0; change < size; change++) {
-      if (canMatch(columns, inputRows[change])) {
-        int key = distinctKeys.intern(keys.data, keys.starts[change], keys.lengths[change]);
-        next[change] = first[key];
-        first[key] = change;
-        counts[key]++;
-        bytes[key] += rows().lengths[rowNumbers[change]];
-      }
+    distinctKeys.intern(rowKeys, numbers);
+    int keyCount = distinctKeys.size();
+    next = Scratch.atLeast(next, size());
+    first = Scratch.atLeast(first, keyCount);
+    counts = Scratch.atLeast(counts, keyCount);
+    bytes = Scratch.atLeast(bytes, keyCount);
+    Arrays.fill(first, 0, keyCount, NONE);
+    Arrays.fill(counts, 0, keyCount, 0);
+    Arrays.fill(bytes, 0, keyCount, 0);
+    for (int i = 0; i < matchable; i++) {
+      int key = numbers[i];
+      int change = inputRows[i];
+      next[change] = first[key];
+      first[key] = change;
+      counts[key]++;
+      bytes[key] += rows.lengths[change];
     }
   }
 
-  private boolean canMatch(Vector[] columns, int row) {
+  private boolean canMatch(int change) {
     for (int column : nullRejectingColumns) {
-      if (columns[column].nulls[row]) {
+      if (columns[column].nulls[change]) {
         return false;
       }
     }

@@ -8,11 +8,10 @@ final class FanOut {
   private long bytes;
 
   /** Adds the pairs of one key's changes with some rows of the other side. */
-  void add(Changes changes, int key, int rows, long rowBytes) {
-    pairs += (long) changes.countOf(key) * rows;
+  void add(Changes changes, int key, long rows, long rowBytes) {
+    pairs += changes.countOf(key) * rows;
     bytes +=
-        changes.countOf(key) * (rowBytes + (long) ROW_OVERHEAD_BYTES * rows)
-            + changes.bytesOf(key) * rows;
+        changes.countOf(key) * (rowBytes + ROW_OVERHEAD_BYTES * rows) + changes.bytesOf(key) * rows;
   }
 
   long pairs() {

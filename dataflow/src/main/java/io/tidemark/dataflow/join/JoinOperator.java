@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.join;
 
+import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,17 +39,17 @@ public final class JoinOperator {
    * Creates a join that keeps each side's rows in its table, which needs no order, and in the table
    * with the next part number.
    *
-   * @param rightRetracts whether the right's rows may have negative weights
+   * @param retracts for each side, whether its rows may have negative weights
    */
   public JoinOperator(
       Rel.Join join,
       TableId leftTable,
       TableId rightTable,
-      boolean rightRetracts,
+      List<Boolean> retracts,
       FailedPairs failures) {
     // A match that cannot go away settles a left row of EXISTS or NOT EXISTS for good.
     boolean forgetsMatched =
-        !rightRetracts
+        !retracts.getLast()
             && join.condition() == null
             && (join.kind() == Rel.JoinKind.SEMI || join.kind() == Rel.JoinKind.ANTI);
     List<SqlType> leftTypes = join.left().types();
@@ -64,7 +66,10 @@ public final class JoinOperator {
             leftTypes,
             join.leftKeys(),
             join.nullsMatch(),
-            new SideTable(leftTable, forgetsMatched),
+            leftAlone == Side.Alone.NEVER
+                    && isLogged(leftTypes, join.leftKeys(), retracts.getFirst())
+                ? new RowLog(leftTable)
+                : new BucketTable(leftTable, forgetsMatched),
             0,
             leftAlone);
     right =
@@ -72,11 +77,23 @@ public final class JoinOperator {
             join.right().types(),
             join.rightKeys(),
             join.nullsMatch(),
-            new SideTable(rightTable, false),
+            rightAlone == Side.Alone.NEVER
+                    && isLogged(join.right().types(), join.rightKeys(), retracts.getLast())
+                ? new RowLog(rightTable)
+                : new BucketTable(rightTable, false),
             leftTypes.size(),
             rightAlone);
     output = new JoinOutput(join.types());
     pairing = new Pairing(join, output, failures);
+  }
+
+  /** A log does not merge equal rows, so it is for those that a time should tell apart. */
+  private static boolean isLogged(List<SqlType> types, List<Integer> key, boolean retracts) {
+    return !retracts
+        && IntStream.range(0, types.size())
+            .filter(column -> !key.contains(column))
+            .mapToObj(column -> types.get(column).kind())
+            .anyMatch(kind -> kind == SqlType.Kind.TIMESTAMP || kind == SqlType.Kind.TIMESTAMPTZ);
   }
 
   List<Side> sides() {
@@ -88,11 +105,11 @@ public final class JoinOperator {
   }
 
   /** Starts on changes of side 0 or 1, and returns roughly how many bytes they take. */
-  long load(int number, Batch input, ShardWriter state) {
+  long load(int number, Records input, ShardWriter state) {
     Changes changes = sides().get(number).changes;
     changes.load(input);
     sides().get(1 - number).table.open(changes.keys(), state);
-    return changes.rows().used + (long) FanOut.ROW_OVERHEAD_BYTES * changes.size();
+    return changes.bytes() + (long) FanOut.ROW_OVERHEAD_BYTES * changes.size();
   }
 
   FanOut measure(int number, long maxBytes, ShardWriter state) {
@@ -106,11 +123,7 @@ public final class JoinOperator {
    * @return where it has paused, or null if it has finished
    */
   Backlog.@Nullable Progress pair(
-      int number,
-      Batch input,
-      Backlog.@Nullable Progress from,
-      LongPredicate goesOn,
-      ShardWriter state) {
+      int number, Backlog.@Nullable Progress from, LongPredicate goesOn, ShardWriter state) {
     Side side = sides().get(number);
     Side other = sides().get(1 - number);
     Changes changes = side.changes;
@@ -121,25 +134,25 @@ public final class JoinOperator {
         other.table.read(
             from == null ? null : from.position(),
             state,
-            page -> goesOn.test(meet(side, input, other, page, state)));
+            page -> goesOn.test(meet(side, other, page, state)));
     if (pause != null) {
       return new Backlog.Progress(pause, Arrays.copyOf(changes.matches, changes.size()));
     }
     if (side.alone != Side.Alone.NEVER) {
       for (int change = 0; change < changes.size(); change++) {
         long weight = side.alone.copies(changes.matches[change]) * changes.weights[change];
-        output.addAlone(side, input.columns(), changes.inputRows[change], weight);
+        output.addAlone(side, changes.columns(), change, weight);
       }
-      output.flushAlone(side, input.columns());
+      output.flushAlone(side, changes.columns());
     }
     side.table.write(changes, state);
     return null;
   }
 
   /** Pairs the changes with one page, and returns roughly how many bytes that made. */
-  private long meet(Side side, Batch input, Side other, Page page, ShardWriter state) {
+  private long meet(Side side, Side other, Page page, ShardWriter state) {
     Vector[] columns = other.format.decodeWhole(page.rows, null, page.size());
-    pairing.match(side, input, other, page, columns);
+    pairing.match(side, other, page, columns);
     FanOut made = new FanOut();
     for (int row = 0; row < page.size(); row++) {
       made.add(side.changes, page.keys[row], 1, page.rows.lengths[row]);

@@ -63,10 +63,10 @@ final class JoinOutput {
    */
   private void send(Vector[] from, int first, int width, int[] selected, int count) {
     for (int i = 0; i < columns.length; i++) {
-      columns[i].clear();
       if (i >= first && i < first + width) {
-        columns[i].gather(from[i - first], selected, count);
+        columns[i].select(from[i - first], selected, count);
       } else {
+        columns[i].clear();
         for (int row = 0; row < count; row++) {
           columns[i].addNull();
         }

@@ -108,7 +108,7 @@ final class Overflow {
               change = changes.next[change]) {
             if (kept.test(change)) {
               written[keys.size] = change;
-              keys.addFrom(changes.rows(), changes.rowOf(change));
+              keys.addFrom(changes.rows(), change);
               grows |= changes.weights[change] > 0;
             }
           }

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.join;
 
-import io.tidemark.dataflow.Operator;
+import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * Bounds the pairs that a join makes in one epoch. Changes that would make more wait in a {@link
  * Backlog}, and the view refuses reads until later epochs have worked that off.
  */
-public final class PacedJoin implements Operator {
+public final class PacedJoin {
   /** One epoch's changes in one shard that make more would take long, and fill the disks. */
   private static final long MAX_PAIRS = 250_000_000;
 
@@ -31,14 +31,14 @@ public final class PacedJoin implements Operator {
   public PacedJoin(
       JoinOperator join, TableId backlog, FanOutBudget budget, Consumer<ViewError> errors) {
     this.join = join;
-    this.backlog = new Backlog(backlog, join.sides());
+    this.backlog = new Backlog(backlog);
     this.view = backlog.relation();
     this.budget = budget;
     this.errors = errors;
   }
 
-  @Override
-  public void process(List<Batch> inputs, ShardWriter state, Consumer<Batch> output) {
+  /** Takes all of an epoch's changes of some keys, as rows that start with their join key. */
+  public void process(List<Records> inputs, ShardWriter state, Consumer<Batch> output) {
     backlog.load(state);
     if (backlog.isStopped()) {
       return;
@@ -63,13 +63,13 @@ public final class PacedJoin implements Operator {
     }
   }
 
-  private void admit(int side, Batch input, ShardWriter state) {
+  private void admit(int side, Records input, ShardWriter state) {
     freeBytes += FREE_GROWTH * join.load(side, input, state);
     FanOut fanOut = join.measure(side, freeBytes + budget.available(view), state);
     if (backlog.isEmpty() && tryPay(fanOut.bytes())) {
-      var _ = join.pair(side, input, null, _ -> true, state);
+      var _ = join.pair(side, null, _ -> true, state);
     } else if (fanOut.pairs() <= MAX_PAIRS) {
-      backlog.add(side, input, state);
+      backlog.add(side, join.sides().get(side).changes, state);
     } else {
       backlog.stop();
       errors.accept(ViewError.joinTooLarge(view, MAX_PAIRS));
@@ -82,7 +82,6 @@ public final class PacedJoin implements Operator {
     Backlog.Progress reached =
         join.pair(
             entry.side(),
-            entry.changes(),
             backlog.progress(),
             bytes -> {
               pay(bytes);

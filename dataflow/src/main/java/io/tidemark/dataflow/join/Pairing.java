@@ -20,7 +20,7 @@ final class Pairing {
   private final JoinOperator.FailedPairs failures;
   private final Vector[] columns;
   private int[] changeOf = {};
-  private int[] inputRowOf = {};
+
   private int[] pageRowOf = {};
   private long[] weights = {};
 
@@ -34,7 +34,7 @@ final class Pairing {
             Stream.concat(join.left().types().stream(), join.right().types().stream()).toList());
   }
 
-  void match(Side side, Batch input, Side other, Page page, Vector[] pageColumns) {
+  void match(Side side, Side other, Page page, Vector[] pageColumns) {
     Changes changes = side.changes;
     reserve((int) Math.min(CAPACITY, (long) changes.size() * page.size()));
     int row = 0;
@@ -43,7 +43,7 @@ final class Pairing {
       int count = 0;
       for (; count < CAPACITY && row < page.size(); count++) {
         changeOf[count] = change;
-        inputRowOf[count] = changes.inputRows[change];
+
         pageRowOf[count] = row;
         weights[count] = Math.multiplyExact(changes.weights[change], page.counts[row]);
         change = changes.next[change];
@@ -52,7 +52,7 @@ final class Pairing {
         }
       }
       if (emitsPairs || condition != null) {
-        gather(side, input.columns(), inputRowOf, count);
+        gather(side, changes.columns(), changeOf, count);
         gather(other, pageColumns, pageRowOf, count);
       }
       accept(new Batch(columns, count, weights), side, other, page);
@@ -61,15 +61,14 @@ final class Pairing {
 
   private void reserve(int pairs) {
     changeOf = Scratch.atLeast(changeOf, pairs);
-    inputRowOf = Scratch.atLeast(inputRowOf, pairs);
+
     pageRowOf = Scratch.atLeast(pageRowOf, pairs);
     weights = Scratch.atLeast(weights, pairs);
   }
 
   private void gather(Side side, Vector[] from, int[] rows, int count) {
     for (int i = 0; i < side.width; i++) {
-      columns[side.firstColumn + i].clear();
-      columns[side.firstColumn + i].gather(from[i], rows, count);
+      columns[side.firstColumn + i].select(from[i], rows, count);
     }
   }
 

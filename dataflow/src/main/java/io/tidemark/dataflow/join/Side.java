@@ -17,7 +17,6 @@ final class Side {
     }
   }
 
-  final List<SqlType> types;
   final RowFormat format;
   final SideTable table;
   final Changes changes;
@@ -36,9 +35,9 @@ final class Side {
       int firstColumn,
       Alone alone) {
     this.format = new RowFormat(types, key);
-    this.types = types;
+
     this.table = table;
-    this.changes = new Changes(format, nullsMatch ? List.of() : key);
+    this.changes = new Changes(types, key, nullsMatch);
     this.firstColumn = firstColumn;
     this.width = types.size();
     this.alone = alone;

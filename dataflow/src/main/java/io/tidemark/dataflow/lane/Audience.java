@@ -63,7 +63,7 @@ final class Audience {
     }
   }
 
-  /** Passes on changes of a user's table. */
+  /** Passes on changes of rows whose stored keys follow from their columns. */
   void publish(Batch rows, StoredLayout layout) {
     publish(rows);
     for (Partial some : partial) {

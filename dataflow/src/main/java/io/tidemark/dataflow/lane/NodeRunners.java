@@ -16,8 +16,6 @@ import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.dataflow.topn.AppendedTopN;
 import io.tidemark.dataflow.topn.CandidateFilter;
 import io.tidemark.dataflow.topn.CandidateMerge;
-import io.tidemark.dataflow.topn.ListedTopN;
-import io.tidemark.dataflow.topn.Reserve;
 import io.tidemark.dataflow.topn.TopNOperator;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
@@ -31,11 +29,11 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut) {
       case Node.Upserting node -> new UpsertRunner(node, rowsOf(task).reader());
       case Node.Expiring node -> new ExpiringRunner(node);
       case Node.Storing node -> new StoringRunner(node);
-      case Node.Joining node -> new OperatorRunner(node, join(task.view(), node));
+      case Node.Joining node -> join(task.view(), node);
       case Node.Sifting node ->
           new OperatorRunner(
               node, new CandidateFilter(node.topN(), node.table(), rescan(task, node)));
-      case Node.Listing node -> new OperatorRunner(node, listing(node));
+      case Node.Listing node -> new ListingRunner(task, node);
       case Node.Ranking node -> new OperatorRunner(node, ranking(node));
     };
   }
@@ -54,22 +52,16 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut) {
     return StoredRows.of(StoredLayout.of(task.graph()));
   }
 
-  private static Operator listing(Node.Listing node) {
-    Reserve reserve =
-        node.reserveKey().map(key -> new Reserve(node.topN(), key, node.reserve())).orElse(null);
-    return new ListedTopN(node.topN(), node.table(), reserve);
-  }
-
   private static Operator ranking(Node.Ranking node) {
     if (!node.table().ordered()) {
       return new CandidateMerge(node.topN(), node.table());
     }
-    return node.seesRetractions()
-        ? new TopNOperator(node.topN(), node.table())
-        : new AppendedTopN(node.topN(), node.table());
+    return node.forgetsLosers()
+        ? new AppendedTopN(node.topN(), node.table())
+        : new TopNOperator(node.topN(), node.table());
   }
 
-  private Operator join(RelationId view, Node.Joining node) {
+  private NodeRunner join(RelationId view, Node.Joining node) {
     List<SqlType> pairTypes =
         node.inputs().stream().flatMap(side -> side.types().stream()).toList();
     JoinOperator join =
@@ -77,14 +69,15 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut) {
             node.join(),
             node.tables().getFirst(),
             node.tables().getLast(),
-            node.rightRetracts(),
+            node.retracts(),
             (pairs, row, error) ->
                 errors.add(
                     view,
                     error,
                     () -> ErrorLog.describe(pairTypes, pairs, row),
                     pairs.weight(row)));
-    return new PacedJoin(join, node.backlog(), fanOut, errors::addCondition);
+    PacedJoin paced = new PacedJoin(join, node.backlog(), fanOut, errors::addCondition);
+    return (turn, inputs, audience) -> paced.process(inputs, turn.state(), audience::publish);
   }
 
   private CandidateFilter.Rescan rescan(Schedule.Task task, Node.Sifting node) {

@@ -5,6 +5,7 @@ import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Input;
 import io.tidemark.dataflow.graph.Node;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -40,20 +41,33 @@ final class Passes {
     }
     // A shard's keys share the first bits of their hashes, so passes go by the bits after those.
     int parts = Math.multiplyExact(shardCount, passes);
-    List<int[]> partsByInput =
+    List<int[][]> rowsByInput =
         IntStream.range(0, inputs.size())
-            .mapToObj(
-                i -> partitioner(node, node.inputs().get(i), parts).shardsOf(inputs.get(i).keys))
+            .mapToObj(i ->
+                rowsByPass(partitioner(node, node.inputs().get(i), parts), inputs.get(i), passes))
             .toList();
     for (int number = 0; number < passes; number++) {
-      int wanted = number;
       List<Records> chosen = new ArrayList<>();
       for (int input = 0; input < inputs.size(); input++) {
-        int[] partOf = partsByInput.get(input);
-        chosen.add(inputs.get(input).where(row -> partOf[row] % passes == wanted));
+        chosen.add(inputs.get(input).select(rowsByInput.get(input)[number]));
       }
       pass.accept(chosen);
     }
+  }
+
+  private static int[][] rowsByPass(Partitioner partitioner, Records records, int passes) {
+    int[] partOf = partitioner.shardsOf(records.keys);
+    int[] sizes = new int[passes];
+    for (int row = 0; row < records.size(); row++) {
+      sizes[partOf[row] % passes]++;
+    }
+    int[][] rows = new int[passes][];
+    Arrays.setAll(rows, pass -> new int[sizes[pass]]);
+    for (int row = records.size() - 1; row >= 0; row--) {
+      int pass = partOf[row] % passes;
+      rows[pass][--sizes[pass]] = row;
+    }
+    return rows;
   }
 
   private static Partitioner partitioner(Node node, Input input, int parts) {

@@ -10,6 +10,7 @@ import io.tidemark.dataflow.layout.CountedRows;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.pipeline.PartialPipeline;
 import io.tidemark.dataflow.pipeline.RowFailure;
+import io.tidemark.dataflow.topn.Contenders;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import java.util.BitSet;
@@ -24,12 +25,19 @@ final class RowSender extends Sender {
   private final @Nullable BitSet placing;
 
   private final Input input;
+  private final @Nullable Contenders contenders;
 
   RowSender(Route route, Destination destination, ErrorLog errors) {
     super(route.view(), route.edge().pipeline(), errors);
     codec = new CountedRows(route.input().types(), route.input().key());
     this.destination = destination;
     input = route.input();
+    contenders =
+        route.task().node() instanceof Node.Top top
+                && top.forgetsLosers()
+                && Contenders.suits(top.topN())
+            ? new Contenders(top.topN())
+            : null;
     placing =
         route.task().node() instanceof Node.Storing && !errors.skips(route.view())
             ? new BitSet()
@@ -49,7 +57,17 @@ final class RowSender extends Sender {
         acceptFailed(failed(rows, failure), rows.weight(failure.row()));
       }
     }
-    destination.send(codec.encodeRows(output), codec.encodeWeights(output));
+    Batch sent = contenders == null ? output : contenders.among(output);
+    if (sent.size() > 0) {
+      destination.send(codec.encodeRows(sent), codec.encodeWeights(sent));
+    }
+  }
+
+  @Override
+  void flushed() {
+    if (contenders != null) {
+      contenders.clear();
+    }
   }
 
   /** Stores the error under the row's key, so that only reads of that key fail. */

@@ -30,6 +30,9 @@ abstract sealed class Sender permits RowSender, GroupSender {
 
   abstract void accept(Batch rows);
 
+  /** Hears that all rows so far have been handed over. */
+  void flushed() {}
+
   /** Takes a row that has an error in place of some values, unless the edge would drop it. */
   void acceptFailed(RowReader.FailedRow row, long weight) {
     PartialPipeline edge = partial == null ? new PartialPipeline(pipeline) : partial;

@@ -132,6 +132,7 @@ final class Wiring {
     }
     sendingCombiners.tools().forEach(Combiner::flush);
     shippers.tools().forEach(Shipper::drain);
+    senders.tools().forEach(Sender::flushed);
     List<Dataflow.Parcel> parcels = new ArrayList<>();
     outboxesByStage.values().forEach(outbox -> outbox.drainTo(parcels));
     if (++flushes % FLUSHES_PER_LIFE == 0) {

@@ -23,7 +23,8 @@ import java.util.Optional;
  * How the rows of a view, a user's table or an upsert source are stored. It is immutable, and the
  * same in every catalog that has the relation.
  */
-public sealed interface StoredLayout permits GroupedLayout, CountedLayout, KeyedLayout {
+public sealed interface StoredLayout
+    permits GroupedLayout, ListedLayout, CountedLayout, KeyedLayout {
   static StoredLayout of(Catalog catalog, RelationId relation) {
     return switch (catalog.get(relation)) {
       case Relation.View view -> of(new ViewGraphs(catalog).of(view));
@@ -43,6 +44,7 @@ public sealed interface StoredLayout permits GroupedLayout, CountedLayout, Keyed
               table,
               input.placement().shardColumns(),
               input.placement().shardColumns().size());
+      case Node.Listing listing -> new ListedLayout(graph.relation(), listing, graph.output());
       case Node.Storing(Input input, TableId table) ->
           new CountedLayout(graph.relation(), table, input.placement(), input.key());
       default -> throw new InvariantViolation(graph.relation().name() + " ends without a table");
@@ -75,8 +77,8 @@ public sealed interface StoredLayout permits GroupedLayout, CountedLayout, Keyed
   }
 
   /**
-   * Returns whether {@link #keyColumns} make up the whole key, so that a row can be fetched with a
-   * get. Otherwise they are a prefix, to be scanned for in an ordered table.
+   * Returns whether {@link #keyColumns} make up the whole key, so that its rows can be fetched with
+   * a get. Otherwise they are a prefix, to be scanned for in an ordered table.
    */
   boolean hasWholeKey();
 
@@ -114,7 +116,7 @@ public sealed interface StoredLayout permits GroupedLayout, CountedLayout, Keyed
   /** Like {@link #newDecoder}, for callers that go on past rows with errors. */
   RowReader newReader(BitSet wanted);
 
-  /** Returns the keys under which a user's table stores these rows. */
+  /** Returns the keys under which these rows are stored, unless they are groups. */
   BytesVector keysOf(Batch rows);
 
   /** Returns a writer of a user's table, for one thread. */

@@ -89,6 +89,12 @@ public record Pipeline(List<SqlType> inputTypes, List<Step> steps) {
         .flatMap(step -> Stream.concat(step.conditions().stream(), step.outputs().stream()));
   }
 
+  /** Returns whether it keeps every row and computes nothing, so that nothing in it can fail. */
+  public boolean onlyCopies() {
+    return expressions().allMatch(Expr.ColumnRef.class::isInstance)
+        && steps.stream().allMatch(step -> step.conditions().isEmpty());
+  }
+
   /** Returns the input columns that are read. */
   public BitSet columnsRead() {
     return steps.getFirst().columnsRead(0);

@@ -7,7 +7,7 @@ import io.tidemark.types.Vector;
 import java.util.BitSet;
 import java.util.List;
 
-/** Copies some rows of a batch into vectors of its own, leaving out the columns nobody needs. */
+/** Picks some rows of a batch, for as long as that lasts, leaving out the columns nobody needs. */
 public final class RowPicker {
   private final Vector[] columns;
   private final int[] needed;
@@ -20,8 +20,7 @@ public final class RowPicker {
 
   public Batch pick(Batch from, int[] rows, int count) {
     for (int column : needed) {
-      columns[column].clear();
-      columns[column].gather(from.column(column), rows, count);
+      columns[column].select(from.column(column), rows, count);
     }
     if (from.weights() == null) {
       return new Batch(columns, count);

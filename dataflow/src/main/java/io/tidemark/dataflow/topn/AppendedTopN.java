@@ -9,7 +9,6 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.codec.KeyCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,8 +16,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * A top-N over rows that are never retracted. A row that has lost its place can then never win it
- * back, so the ordered table holds only the leaders, and most rows never reach it.
+ * A top-N over rows that are never retracted, or only to come again in a better place. A row that
+ * has lost its place can then never win it back, so the ordered table holds only the leaders, and
+ * most rows never reach it.
  */
 public final class AppendedTopN implements Operator {
   private static final int NONE = -1;
@@ -86,9 +86,7 @@ public final class AppendedTopN implements Operator {
     counts = Scratch.atLeast(counts, inputSize);
     for (int row = 0; row < inputSize; row++) {
       counts[row] = input.weight(row);
-      if (counts[row] < 0) {
-        throw new InvariantViolation(table + " ranks appended rows but got a retraction");
-      }
+
       earlierRows[row] = lastRows[partitionOfRow[row]];
       lastRows[partitionOfRow[row]] = row;
     }
@@ -107,6 +105,11 @@ public final class AppendedTopN implements Operator {
           bestLoser = cutContenders(bestLoser);
           kept = contenders.size();
         }
+      }
+    }
+    for (int row = lastRow; row != NONE; row = earlierRows[row]) {
+      if (counts[row] < 0) {
+        contenders.add(row);
       }
     }
   }
@@ -146,7 +149,7 @@ public final class AppendedTopN implements Operator {
         count += counts[copy];
         storedCount += copy < inputSize ? 0 : counts[copy];
       } while (next < contenders.size() && compare(row, contenders.get(next)) == 0);
-      long keptCount = standings.tally(ranker, rows, row, count, 1) ? count : 0;
+      long keptCount = count > 0 && standings.tally(ranker, rows, row, count, 1) ? count : 0;
       if (keptCount != storedCount) {
         writtenRows.add(rows.data, rows.starts[row], rows.lengths[row]);
         Counts.append(writtenCounts, keptCount);

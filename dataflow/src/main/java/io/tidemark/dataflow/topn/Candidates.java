@@ -173,11 +173,7 @@ final class Candidates {
 
   /** Returns the candidates. Their columns last until the {@link #decoder} is used again. */
   Batch toBatch() {
-    int[] all = IntStream.range(0, rows.size()).toArray();
-    return new Batch(
-        decoder.decode(rows.strings(), all, all.length),
-        all.length,
-        Arrays.stream(all).mapToLong(rows::weight).toArray());
+    return rows.toBatch(decoder);
   }
 
   Tally.Decoder decoder() {

@@ -6,7 +6,6 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -17,16 +16,22 @@ import java.util.List;
  * rows as {@link WeightedStrings}, the last first.
  */
 final class LeaderList {
-  record Entry(byte[] row, long count) {}
+  /** A row, as a slice of an array that outlasts the entry. */
+  record Entry(byte[] data, int start, int length, long count) implements Comparable<Entry> {
+    @Override
+    public int compareTo(Entry other) {
+      return compareTo(other.data, other.start, other.length);
+    }
 
-  private static final Comparator<Entry> ORDER = (a, b) -> Arrays.compareUnsigned(a.row, b.row);
+    int compareTo(byte[] row, int from, int rowLength) {
+      return Arrays.compareUnsigned(data, start, start + length, row, from, from + rowLength);
+    }
+  }
 
   final List<Entry> entries = new ArrayList<>();
   int spare;
   boolean cut;
-  private byte[] bound = {};
-  private int boundStart;
-  private int boundEnd;
+  private Entry bound = new Entry(new byte[0], 0, 0, 0);
 
   /** Starts on a stored list, of which it reads just enough for {@link #offer}. */
   void open(BytesVector lists, int list) {
@@ -35,10 +40,13 @@ final class LeaderList {
     spare = (int) (header >> 1);
     cut = (header & 1) != 0;
     if (cut) {
-      bound = lists.data;
-      int lengthAt = Varints.skip(bound, Varints.skip(bound, lists.starts[list]));
-      boundStart = Varints.skip(bound, lengthAt);
-      boundEnd = boundStart + (int) Varints.read(bound, lengthAt);
+      int lengthAt = Varints.skip(lists.data, Varints.skip(lists.data, lists.starts[list]));
+      bound =
+          new Entry(
+              lists.data,
+              Varints.skip(lists.data, lengthAt),
+              (int) Varints.read(lists.data, lengthAt),
+              1);
     }
   }
 
@@ -50,31 +58,38 @@ final class LeaderList {
           lists.data,
           Varints.skip(lists.data, lists.starts[list]),
           lists.starts[list] + lists.lengths[list],
-          (start, length, count) ->
-              stored.add(new Entry(Arrays.copyOfRange(lists.data, start, start + length), count)));
+          (start, length, count) -> stored.add(new Entry(lists.data, start, length, count)));
     }
     return stored.reversed();
   }
 
   /** Adds a change, unless its row lies after the last one of a list that is cut. */
-  void offer(byte[] data, int start, int end, long weight) {
-    if (weight != 0
-        && (!cut || Arrays.compareUnsigned(data, start, end, bound, boundStart, boundEnd) <= 0)) {
-      entries.add(new Entry(Arrays.copyOfRange(data, start, end), weight));
+  void offer(byte[] data, int start, int length, long weight) {
+    if (admits(data, start, length)) {
+      entries.add(new Entry(data, start, length, weight));
     }
   }
 
-  /** Sorts the entries and adds up those of equal rows. Returns the number of copies. */
-  long settle(TableId table) {
-    entries.sort(ORDER);
+  boolean admits(byte[] data, int start, int length) {
+    return !cut || bound.compareTo(data, start, length) >= 0;
+  }
+
+  /**
+   * Sorts the entries and adds up those of equal rows. Returns the number of copies.
+   *
+   * @param forgetful whether a row may be retracted that the list has never had
+   */
+  long settle(TableId table, boolean forgetful) {
+    entries.sort(null);
     long total = 0;
     int kept = 0;
     for (int next = 0; next < entries.size(); ) {
       Entry entry = entries.get(next++);
-      for (; next < entries.size() && ORDER.compare(entry, entries.get(next)) == 0; next++) {
-        entry = new Entry(entry.row, entry.count + entries.get(next).count);
+      for (; next < entries.size() && entry.compareTo(entries.get(next)) == 0; next++) {
+        entry =
+            new Entry(entry.data, entry.start, entry.length, entry.count + entries.get(next).count);
       }
-      if (Counts.sum(0, entry.count, table) > 0) {
+      if ((forgetful ? entry.count : Counts.sum(0, entry.count, table)) > 0) {
         entries.set(kept++, entry);
         total += entry.count;
       }
@@ -91,9 +106,7 @@ final class LeaderList {
       if (total >= place) {
         entries.subList(i + 1, entries.size()).clear();
         cut = true;
-        bound = entries.getLast().row;
-        boundStart = 0;
-        boundEnd = bound.length;
+        bound = entries.getLast();
         return;
       }
     }
@@ -106,12 +119,13 @@ final class LeaderList {
     }
     int room = Varints.MAX_BYTES;
     for (Entry entry : entries) {
-      room += WeightedStrings.OVERHEAD + entry.row.length;
+      room += WeightedStrings.OVERHEAD + entry.length;
     }
     lists.reserveBytes(room);
     int at = Varints.write(lists.data, lists.used, 2L * spare + (cut ? 1 : 0));
     for (Entry entry : entries.reversed()) {
-      at = WeightedStrings.write(lists.data, at, entry.row, 0, entry.row.length, entry.count);
+      at =
+          WeightedStrings.write(lists.data, at, entry.data, entry.start, entry.length, entry.count);
     }
     lists.addWritten(at - lists.used);
   }

@@ -1,13 +1,11 @@
 package io.tidemark.dataflow.topn;
 
-import io.tidemark.dataflow.Operator;
-import io.tidemark.dataflow.bytes.Words;
+import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.InvariantViolation;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>If rows can be retracted, a list has spare rows too, and one that runs short is filled again
  * from the {@link Reserve}. That reads its whole partition, so a large one gets more spare rows.
  */
-public final class ListedTopN implements Operator {
+public final class ListedTopN {
   private static final int MAX_PLACES = 50;
   private static final int MAX_SPARE = 512;
   private static final int ROWS_PER_SPARE = 256;
@@ -34,17 +32,17 @@ public final class ListedTopN implements Operator {
   private final BytesVector lists = new BytesVector();
   private final BytesVector changedKeys = new BytesVector();
   private final BytesVector changedLists = new BytesVector();
-  private final BytesVector wholeRow = new BytesVector();
 
-  /** Creates an operator whose lists are in this table. Appended rows need no reserve. */
+  /**
+   * Creates an operator whose lists are in this table. One that forgets its losers has no reserve.
+   */
   public ListedTopN(Rel.TopN topN, TableId table, @Nullable Reserve reserve) {
     this.table = table;
     this.reserve = reserve;
     lastPlace = TopNOperator.lastPlace(topN);
     minSpare = reserve == null ? 0 : (int) lastPlace / 2 + 2;
-    SortedFormat format = new SortedFormat(topN);
-    standings = new Standings(topN, table, format);
-    changes = new PartitionedChanges(topN, format);
+    standings = new Standings(topN, table, new SortedFormat(topN));
+    changes = new PartitionedChanges(topN);
   }
 
   public static boolean suits(Rel.TopN topN) {
@@ -54,11 +52,16 @@ public final class ListedTopN implements Operator {
         && TopNOperator.lastPlace(topN) <= MAX_PLACES;
   }
 
-  @Override
-  public void process(List<Batch> inputs, ShardWriter state, Consumer<Batch> output) {
-    changes.load(inputs.getFirst());
+  /**
+   * Takes all of an epoch's changes of some partitions.
+   *
+   * @param input rows whose key is all their columns in the order of the ranking
+   * @param output gets the changes of the output, which are not worked out if it is null
+   */
+  public void process(Records input, ShardWriter state, @Nullable Consumer<Batch> output) {
+    changes.load(input);
     if (reserve != null) {
-      reserve.apply(inputs.getFirst(), changes, state);
+      reserve.apply(changes, state);
     }
     standings.clear();
     lists.clear();
@@ -67,54 +70,57 @@ public final class ListedTopN implements Operator {
     state.get(table, changes.partitions(), lists);
     for (int partition = 0; partition < lists.size; partition++) {
       list.open(lists, partition);
-      for (int change = changes.first[partition];
-          change != PartitionedChanges.NONE;
-          change = changes.next[change]) {
-        list.offer(
-            changes.data(), changes.start(change), changes.end(change), changes.weight(change));
+      offerChanges(partition);
+      if (reserve == null
+          && list.cut
+          && list.entries.stream().anyMatch(entry -> entry.count() < 0)) {
+        // The last row's new form may sort just after its old one.
+        list.cut = false;
+        list.entries.clear();
+        offerChanges(partition);
       }
       if (!list.entries.isEmpty()) {
-        update(partition, state);
+        update(partition, output != null, state);
       }
     }
     state.put(table, changedKeys, changedLists);
-    standings.emit(output);
+    if (output != null) {
+      standings.emit(output);
+    }
   }
 
-  private void update(int partition, ShardWriter state) {
+  private void offerChanges(int partition) {
+    for (int change = changes.first[partition];
+        change != PartitionedChanges.NONE;
+        change = changes.next[change]) {
+      list.offer(
+          changes.data(), changes.start(change), changes.length(change), changes.weight(change));
+    }
+  }
+
+  private void update(int partition, boolean tallies, ShardWriter state) {
     List<LeaderList.Entry> old = LeaderList.read(lists, partition);
     list.entries.addAll(old);
-    long total = list.settle(table);
+    long total = list.settle(table, reserve == null);
     list.spare = Math.max(list.spare, minSpare);
-    if (total < lastPlace && list.cut) {
-      refill(partition, state);
+    if (total < lastPlace && list.cut && reserve != null) {
+      refill(partition, reserve, state);
     } else if (total >= lastPlace + 2L * list.spare) {
       list.spare -= list.spare > minSpare ? list.spare / 8 : 0;
       list.cutAfter(lastPlace + list.spare);
     }
-    tally(partition, old, -1);
-    tally(partition, list.entries, 1);
+    if (tallies) {
+      standings.tally(changes.partitions(), partition, old, -1);
+      standings.tally(changes.partitions(), partition, list.entries, 1);
+    }
     changedKeys.addFrom(changes.partitions(), partition);
     list.appendTo(changedLists);
   }
 
-  private void refill(int partition, ShardWriter state) {
-    if (reserve == null) {
-      throw new InvariantViolation(table + " ranks appended rows but got a retraction");
-    }
+  private void refill(int partition, Reserve from, ShardWriter state) {
     long size =
-        reserve.refill(changes.partitions().bytes(partition), lastPlace + MAX_SPARE, list, state);
+        from.refill(changes.partitions().bytes(partition), lastPlace + MAX_SPARE, list, state);
     list.spare = (int) Math.min(MAX_SPARE, Math.max(2L * list.spare, size / ROWS_PER_SPARE));
     list.cutAfter(lastPlace + list.spare);
-  }
-
-  private void tally(int partition, List<LeaderList.Entry> entries, int sign) {
-    Ranker ranker = standings.newRanker();
-    for (int i = 0; i < entries.size() && !ranker.isDone(); i++) {
-      byte[] row = entries.get(i).row();
-      wholeRow.clear();
-      Words.appendJoined(wholeRow, changes.partitions(), partition, row, 0, row.length);
-      standings.tally(ranker, wholeRow, 0, entries.get(i).count(), sign);
-    }
   }
 }

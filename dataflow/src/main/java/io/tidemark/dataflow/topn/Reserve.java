@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.topn;
 
 import io.tidemark.dataflow.bytes.KeyTable;
+import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
-import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.KeyCodec;
 import java.util.Arrays;
@@ -22,40 +22,67 @@ public final class Reserve {
 
   private final TableId table;
   private final KeyCodec keyCodec;
+  private final RowFormat format;
   private final KeyTable distinctKeys = new KeyTable();
   private final BytesVector keys = new BytesVector();
   private final BytesVector values = new BytesVector();
   private int[] keyNumbers = {};
+  private int[] survivors = {};
+  private long[] weights = {};
+  private int survivorCount;
 
   /** Creates a reserve in this ordered table. */
   public Reserve(Rel.TopN topN, List<Integer> uniqueKey, TableId table) {
     this.table = table;
+    format = RowFormat.ordered(topN.input().types(), TopNOperator.totalOrder(topN));
     keyCodec =
         KeyCodec.of(
             topN.input().types(),
             Stream.concat(topN.partition().stream(), uniqueKey.stream()).distinct().toList());
   }
 
-  void apply(Batch input, PartitionedChanges changes, ShardWriter state) {
+  void apply(PartitionedChanges changes, ShardWriter state) {
+    findSurvivors(changes);
     keys.clear();
-    keyCodec.encode(input.columns(), changes.inputRows, changes.size(), keys);
+    keyCodec.encode(
+        format.decodeWhole(changes.rows(), survivors, survivorCount), null, survivorCount, keys);
     keyNumbers = Scratch.atLeast(keyNumbers, keys.size);
     distinctKeys.clear();
     distinctKeys.intern(keys, keyNumbers);
     values.reset(distinctKeys.size());
     Arrays.fill(values.nulls, 0, values.size, true);
     values.hasNulls = true;
-    for (int change = 0; change < changes.size(); change++) {
-      if (changes.weight(change) > 0) {
-        values.nulls[keyNumbers[change]] = false;
+    for (int i = 0; i < survivorCount; i++) {
+      if (weights[i] > 0) {
+        values.nulls[keyNumbers[i]] = false;
         values.set(
-            keyNumbers[change],
+            keyNumbers[i],
             changes.data(),
-            changes.start(change),
-            changes.end(change) - changes.start(change));
+            changes.start(survivors[i]),
+            changes.length(survivors[i]));
       }
     }
     state.put(table, distinctKeys.keys(), values);
+  }
+
+  /** Lists one change for each row whose changes do not cancel, with their sum. */
+  private void findSurvivors(PartitionedChanges changes) {
+    keyNumbers = Scratch.atLeast(keyNumbers, changes.size());
+    survivors = Scratch.atLeast(survivors, changes.size());
+    weights = Scratch.atLeast(weights, changes.size());
+    Arrays.fill(weights, 0, changes.size(), 0);
+    distinctKeys.clear();
+    distinctKeys.intern(changes.rows(), keyNumbers);
+    for (int change = 0; change < changes.size(); change++) {
+      survivors[keyNumbers[change]] = change;
+      weights[keyNumbers[change]] += changes.weight(change);
+    }
+    survivorCount = 0;
+    for (int row = 0; row < distinctKeys.size(); row++) {
+      survivors[survivorCount] = survivors[row];
+      weights[survivorCount] = weights[row];
+      survivorCount += weights[row] == 0 ? 0 : 1;
+    }
   }
 
   /** Fills a list with a partition's first rows, and returns how many it has in all. */
@@ -69,11 +96,13 @@ public final class Reserve {
       values.clear();
       total += state.scan(table, KeyRange.prefixed(partition), after, PAGE_ROWS, keys, values);
       for (int row = 0; row < values.size; row++) {
-        list.offer(values.data, values.starts[row], values.starts[row] + values.lengths[row], 1);
+        if (list.admits(values.data, values.starts[row], values.lengths[row])) {
+          list.offer(values.bytes(row), 0, values.lengths[row], 1);
+        }
       }
       after = keys.size == PAGE_ROWS ? keys.bytes(PAGE_ROWS - 1) : null;
       if (list.entries.size() > 2 * wanted || after == null) {
-        list.settle(table);
+        list.settle(table, false);
         list.cutAfter(wanted);
       }
     } while (after != null);

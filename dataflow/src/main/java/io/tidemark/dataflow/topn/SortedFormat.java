@@ -12,11 +12,8 @@ import io.tidemark.types.codec.Field;
 import io.tidemark.types.codec.KeyCodec;
 import io.tidemark.types.codec.RowCodec;
 import io.tidemark.types.codec.Varints;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,15 +58,7 @@ final class SortedFormat {
 
   /** Returns the order in which only rows that are equal in every column tie. */
   static List<Field> totalOrder(Rel.TopN topN) {
-    List<SqlType> types = topN.input().types();
-    List<Field> fields = new ArrayList<>(Field.of(types, topN.partition()));
-    for (SortKey key : topN.order()) {
-      fields.add(
-          new Field(key.column(), types.get(key.column()), key.descending(), key.nullsFirst()));
-    }
-    Set<Integer> used = fields.stream().map(Field::column).collect(Collectors.toSet());
-    Field.all(types).stream().filter(field -> !used.contains(field.column())).forEach(fields::add);
-    return fields;
+    return SortKey.fields(TopNOperator.totalOrder(topN), topN.input().types());
   }
 
   BytesVector encode(Batch batch) {
@@ -77,6 +66,9 @@ final class SortedFormat {
     exact.clear();
     strings.clear();
     keyCodec.encode(batch, keys);
+    if (exactColumns.length == 0) {
+      return keys;
+    }
     exactCodec.encode(batch, exact);
     for (int row = 0; row < batch.size(); row++) {
       Words.appendJoined(strings, keys, row, exact.data, exact.starts[row], exact.lengths[row]);

@@ -2,6 +2,7 @@ package io.tidemark.dataflow.topn;
 
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
@@ -9,6 +10,7 @@ import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -89,6 +91,21 @@ final class Standings {
       add(rows, row, place, sign * (last - before));
     }
     return true;
+  }
+
+  /** Tallies a partition's list of rows. */
+  void tally(BytesVector partitions, int partition, List<LeaderList.Entry> entries, int sign) {
+    Ranker ranker = newRanker();
+    for (int i = 0; i < entries.size() && !ranker.isDone(); i++) {
+      LeaderList.Entry entry = entries.get(i);
+      page.clear();
+      Words.appendJoined(page, partitions, partition, entry.data(), entry.start(), entry.length());
+      tally(ranker, page, 0, entry.count(), sign);
+    }
+  }
+
+  Batch toBatch() {
+    return difference.toBatch(format::decode);
   }
 
   void emit(Consumer<Batch> output) {

@@ -11,6 +11,7 @@ import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowCodec;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Adds up the weights of equal byte strings. */
 final class Tally {
@@ -81,6 +82,13 @@ final class Tally {
         output.accept(new Batch(decoder.decode(strings(), batchRows, count), count, batchWeights));
       }
     }
+  }
+
+  /** Returns all rows at once, those whose weight is zero too. */
+  Batch toBatch(Decoder decoder) {
+    int[] all = IntStream.range(0, size()).toArray();
+    boolean allOnes = Arrays.stream(weights, 0, size()).allMatch(weight -> weight == 1);
+    return new Batch(decoder.decode(strings(), all, size()), size(), allOnes ? null : weights);
   }
 
   /** Adds the weights to the counts that a table holds for the strings. */

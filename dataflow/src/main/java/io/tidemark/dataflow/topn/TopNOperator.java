@@ -3,13 +3,18 @@ package io.tidemark.dataflow.topn;
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.SortKey;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.KeyCodec;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Keeps all its input in an ordered table. For each partition that changes it reads the leading
@@ -33,6 +38,20 @@ public final class TopNOperator implements Operator {
     this.format = new SortedFormat(topN);
     this.standings = new Standings(topN, table, format);
     this.partitionCodec = KeyCodec.of(topN.input().types(), topN.partition());
+  }
+
+  /** Returns the order, from the partition on, in which only rows equal in every column tie. */
+  public static List<SortKey> totalOrder(Rel.TopN topN) {
+    List<SortKey> order = new ArrayList<>(SortKey.ascending(topN.partition()));
+    order.addAll(topN.order());
+    Set<Integer> used = order.stream().map(SortKey::column).collect(Collectors.toSet());
+    order.addAll(
+        SortKey.ascending(
+            IntStream.range(0, topN.input().types().size())
+                .filter(column -> !used.contains(column))
+                .boxed()
+                .toList()));
+    return order;
   }
 
   static long lastPlace(Rel.TopN topN) {

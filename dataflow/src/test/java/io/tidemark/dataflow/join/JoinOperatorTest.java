@@ -2,14 +2,18 @@ package io.tidemark.dataflow.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.heap.HeapShard;
+import io.tidemark.dataflow.layout.CountedRows;
 import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.expression.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rel.JoinKind;
+import io.tidemark.plan.SortKey;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import java.util.Arrays;
@@ -75,7 +79,7 @@ class JoinOperatorTest {
               join,
               new TableId(VIEW, 0, false),
               new TableId(VIEW, 2, false),
-              true,
+              List.of(true, true),
               (pairs, row, _) -> failed.add(pairs, row));
       operator =
           new PacedJoin(
@@ -94,10 +98,22 @@ class JoinOperatorTest {
       assertThat(failed.counts()).isEqualTo(expectedFailures.counts());
     }
 
+    private static Records encode(Batch batch) {
+      CountedRows codec = new CountedRows(TYPES, SortKey.ascending(List.of(0)));
+      BytesVector rows = codec.encodeRows(batch);
+      BytesVector weights = codec.encodeWeights(batch);
+      Records records = new Records();
+      for (int row = 0; row < batch.size(); row++) {
+        records.keys.addFrom(rows, row);
+        records.values.addFrom(weights, row);
+      }
+      return records;
+    }
+
     private void runEpoch(List<Batch> inputs) {
       budget.enter();
       operator.process(
-          inputs,
+          inputs.stream().map(Run::encode).toList(),
           state,
           batch -> {
             assertThat(batch.size()).isBetween(1, JoinOutput.BATCH_ROWS);

@@ -20,15 +20,13 @@ import java.util.stream.IntStream;
  * another. Values that are equal in SQL give equal bytes: 1.0 and 1.00, -0 and 0, an integer and a
  * bigint. Decoding returns one of the equal values; see {@link #isLossless}.
  *
- * <p>NULL is the byte 00 or ff, with which no value starts. A descending value has all bits
- * inverted.
+ * <p>NULL is the byte 00 or ff, with which no value starts. A descending integer is stored as its
+ * complement, and any other descending value has all bytes inverted.
  */
 public final class KeyCodec extends TupleCodec {
   private static final byte NULL_FIRST = 0;
   private static final byte NULL_LAST = -1;
-  private static final int END = 0x01;
-  private static final int LOW_ESCAPE = 0x02;
-  private static final int HIGH_ESCAPE = 0xfe;
+  private static final int END = TextKeys.END;
   private static final byte PRESENT = 0x02;
 
   public KeyCodec(List<Field> fields) {
@@ -59,6 +57,11 @@ public final class KeyCodec extends TupleCodec {
   }
 
   @Override
+  long flipOf(Field field) {
+    return field.descending() ? -1 : 0;
+  }
+
+  @Override
   int maxBytes(Vector column, int row) {
     if (column instanceof LongVector || column.nulls[row]) {
       return Varints.MAX_BYTES;
@@ -81,10 +84,10 @@ public final class KeyCodec extends TupleCodec {
       data[at] = field.nullsFirst() ? NULL_FIRST : NULL_LAST;
       return at + 1;
     }
-    int end =
-        column instanceof LongVector longs
-            ? Varints.write(data, at, longs.values[row])
-            : writeOther(field, column, row, data, at);
+    if (column instanceof LongVector longs) {
+      return Varints.write(data, at, longs.values[row] ^ flipOf(field));
+    }
+    int end = writeOther(field, column, row, data, at);
     if (field.descending()) {
       invert(data, at, end);
     }
@@ -93,7 +96,7 @@ public final class KeyCodec extends TupleCodec {
 
   private int writeOther(Field field, Vector column, int row, byte[] data, int at) {
     if (column instanceof BytesVector bytes) {
-      return writeBytes(bytes, row, data, at);
+      return TextKeys.write(bytes, row, data, at);
     }
     if (column instanceof DecimalVector decimals) {
       return NumericKeys.write(decimals, row, data, at);
@@ -116,31 +119,18 @@ public final class KeyCodec extends TupleCodec {
     return at + 1;
   }
 
-  private static int writeBytes(BytesVector bytes, int row, byte[] data, int at) {
-    int end = bytes.starts[row] + bytes.lengths[row];
-    for (int i = bytes.starts[row]; i < end; i++) {
-      int next = bytes.data[i] & 0xff;
-      if (next <= LOW_ESCAPE || next >= HIGH_ESCAPE) {
-        data[at++] = (byte) (next <= LOW_ESCAPE ? LOW_ESCAPE : HIGH_ESCAPE);
-      }
-      data[at++] = (byte) next;
-    }
-    data[at] = END;
-    return at + 1;
-  }
-
   @Override
   int read(Field field, byte[] data, int at, Vector into) {
     if (data[at] == NULL_FIRST || data[at] == NULL_LAST) {
       into.addNull();
       return at + 1;
     }
+    if (into instanceof LongVector longs) {
+      longs.add(Varints.read(data, at) ^ flipOf(field));
+      return Varints.skip(data, at);
+    }
     if (field.descending()) {
       return readDescending(field, data, at, into);
-    }
-    if (into instanceof LongVector longs) {
-      longs.add(Varints.read(data, at));
-      return Varints.skip(data, at);
     }
     return readOther(field, data, at, into);
   }
@@ -164,7 +154,7 @@ public final class KeyCodec extends TupleCodec {
 
   private int readOther(Field field, byte[] data, int at, Vector into) {
     if (into instanceof BytesVector bytes) {
-      return readBytes(data, at, bytes);
+      return TextKeys.read(data, at, bytes);
     }
     if (into instanceof DecimalVector decimals) {
       return NumericKeys.read(field.type(), data, at, decimals);
@@ -187,17 +177,18 @@ public final class KeyCodec extends TupleCodec {
     return at + 1;
   }
 
-  private static int readBytes(byte[] data, int at, BytesVector into) {
-    int length = 0;
-    for (; data[at] != END; at++) {
-      if (data[at] == LOW_ESCAPE || data[at] == (byte) HIGH_ESCAPE) {
-        at++;
-      }
-      into.reserveBytes(length + 1);
-      into.data[into.used + length++] = data[at];
+  @Override
+  int skip(Field field, byte[] data, int at) {
+    if (data[at] == NULL_FIRST || data[at] == NULL_LAST) {
+      return at + 1;
     }
-    into.addWritten(length);
-    return at + 1;
+    return switch (field.type().kind()) {
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ ->
+          Varints.skip(data, at);
+      case TEXT, VARCHAR, BYTEA, UUID ->
+          field.descending() ? super.skip(field, data, at) : TextKeys.skip(data, at);
+      default -> super.skip(field, data, at);
+    };
   }
 
   private static Interval intervalOf(long days, long micros) {

@@ -85,6 +85,11 @@ public final class RowCodec extends TupleCodec {
   }
 
   @Override
+  long flipOf(Field field) {
+    return 0;
+  }
+
+  @Override
   int maxBytes(Vector column, int row) {
     if (column instanceof LongVector || column.nulls[row]) {
       return Varints.MAX_BYTES;

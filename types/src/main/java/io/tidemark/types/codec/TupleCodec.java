@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.util.Arrays;
@@ -43,8 +44,13 @@ public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
     // Until the last loop, a row's length holds first its upper bound and then its write position.
     int[] cursors = into.lengths;
     Arrays.fill(cursors, first, first + count, 0);
+    int fixedBytes = 0;
     for (Field field : fields) {
       Vector column = columns[field.column()];
+      if (column instanceof LongVector) {
+        fixedBytes += Varints.MAX_BYTES;
+        continue;
+      }
       for (int i = 0; i < count; i++) {
         cursors[first + i] += maxBytes(column, rows == null ? i : rows[i]);
       }
@@ -52,13 +58,22 @@ public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
     int end = into.used;
     for (int i = first; i < first + count; i++) {
       starts[i] = end;
-      end = Math.addExact(end, cursors[i]);
+      end = Math.addExact(end, fixedBytes + cursors[i]);
       cursors[i] = starts[i];
     }
     into.reserveBytes(end - into.used);
     byte[] data = into.data;
     for (Field field : fields) {
       Vector column = columns[field.column()];
+      if (column instanceof LongVector longs && !longs.hasNulls) {
+        long flip = flipOf(field);
+        for (int i = 0; i < count; i++) {
+          cursors[first + i] =
+              Varints.write(
+                  data, cursors[first + i], longs.values[rows == null ? i : rows[i]] ^ flip);
+        }
+        continue;
+      }
       for (int i = 0; i < count; i++) {
         cursors[first + i] =
             write(field, column, rows == null ? i : rows[i], data, cursors[first + i]);
@@ -69,6 +84,17 @@ public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
     }
     into.used = end;
     into.size += count;
+  }
+
+  /**
+   * Sets {@code lengths[0..from.size)} to how many bytes the fields take at each string's start.
+   */
+  public final void measure(BytesVector from, int[] lengths) {
+    System.arraycopy(from.starts, 0, lengths, 0, from.size);
+    decodeAt(from.data, lengths, from.size, new Vector[fields.length]);
+    for (int row = 0; row < from.size; row++) {
+      lengths[row] -= from.starts[row];
+    }
   }
 
   /** Decodes all strings, as {@link #decode(BytesVector, int[], int, Vector[])} does. */
@@ -107,6 +133,10 @@ public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
         continue;
       }
       column.reserve(column.size + count);
+      if (column instanceof LongVector longs) {
+        readLongs(data, cursors, count, flipOf(field), longs);
+        continue;
+      }
       for (int i = 0; i < count; i++) {
         if (cursors[i] < 0) {
           column.addNull();
@@ -116,6 +146,24 @@ public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
       }
     }
   }
+
+  private static void readLongs(byte[] data, int[] cursors, int count, long flip, LongVector into) {
+    int first = into.size;
+    for (int i = 0; i < count; i++) {
+      int at = cursors[i];
+      if (at < 0 || !Varints.startsAt(data, at)) {
+        into.setNull(first + i);
+        cursors[i] = at < 0 ? at : at + 1;
+      } else {
+        into.values[first + i] = Varints.read(data, at) ^ flip;
+        cursors[i] = Varints.skip(data, at);
+      }
+    }
+    into.size += count;
+  }
+
+  /** Returns the bits that are inverted in a long before it is written. */
+  abstract long flipOf(Field field);
 
   /** Returns how many bytes {@link #write} may touch. */
   abstract int maxBytes(Vector column, int row);

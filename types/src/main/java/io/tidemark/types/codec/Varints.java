@@ -45,6 +45,11 @@ public final class Varints {
     return unsigned(data, at + 1, bytes) | (-1L << (Byte.SIZE * bytes - 1) << 1);
   }
 
+  /** Returns whether a value starts here, rather than the mark of a NULL. */
+  static boolean startsAt(byte[] data, int at) {
+    return data[at] != 0 && data[at] != -1;
+  }
+
   /** Returns the position after the value that starts here. */
   public static int skip(byte[] data, int at) {
     int tag = data[at] & 0xff;

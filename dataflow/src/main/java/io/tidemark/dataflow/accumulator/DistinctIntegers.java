@@ -1,0 +1,145 @@
+package io.tidemark.dataflow.accumulator;
+
+import io.tidemark.dataflow.bytes.KeyTable;
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.bytes.Words;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.codec.Varints;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * Counts distinct integers that are never retracted. Ids and times come in clusters, so a side
+ * table's key stands for a block of neighbours, and many values cost one probe.
+ *
+ * <p>A block is a list of two-byte offsets in the order of their arrival, until a bitmap is
+ * shorter.
+ */
+final class DistinctIntegers extends DistinctCount {
+  private static final int BLOCK_BITS = 14;
+  private static final int BITMAP_BYTES = (1 << BLOCK_BITS) / Byte.SIZE;
+  private static final VarHandle SHORTS =
+      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int NONE = -1;
+
+  private final KeyTable blocks = new KeyTable();
+  private final BytesVector keys = new BytesVector();
+  private final BytesVector before = new BytesVector();
+  private final BytesVector after = new BytesVector();
+  private byte[] bitmap = {};
+  private int[] offsets = {};
+  private int[] groups = {};
+  private int[] blockOf = {};
+
+  /** For each block its first new value, and for each value the next. */
+  private int[] first = {};
+
+  private int[] next = {};
+
+  DistinctIntegers(SqlType argument) {
+    super(argument, false);
+  }
+
+  @Override
+  public void spill(BytesVector groupKeys, ShardWriter state, TableId table) {
+    keys.clear();
+    for (int group = 0; group < groupKeys.size; group++) {
+      if (mustSpill(group)) {
+        takeValues(groupKeys, group);
+      }
+    }
+    if (keys.size == 0) {
+      return;
+    }
+    chainByBlock();
+    before.clear();
+    state.get(table, blocks.keys(), before);
+    keys.clear();
+    after.clear();
+    bitmap = Scratch.atLeast(bitmap, BITMAP_BYTES);
+    for (int block = 0; block < blocks.size(); block++) {
+      update(block);
+    }
+    state.put(table, keys, after);
+  }
+
+  private void takeValues(BytesVector groupKeys, int group) {
+    offsets = Scratch.atLeast(offsets, keys.size + values.size(group));
+    groups = Scratch.atLeast(groups, keys.size + values.size(group));
+    byte[] number = new byte[Varints.MAX_BYTES];
+    for (int e = values.first(group); e != ValueCounts.NO_ENTRY; e = values.next(e)) {
+      long value = Varints.read(values.data(), values.start(e));
+      offsets[keys.size] = (int) value & ((1 << BLOCK_BITS) - 1);
+      groups[keys.size] = group;
+      Words.appendJoined(
+          keys, groupKeys, group, number, 0, Varints.write(number, 0, value >> BLOCK_BITS));
+    }
+    values.drop(group);
+  }
+
+  private void chainByBlock() {
+    blockOf = Scratch.atLeast(blockOf, keys.size);
+    next = Scratch.atLeast(next, keys.size);
+    blocks.clear();
+    blocks.intern(keys, blockOf);
+    first = Scratch.atLeast(first, blocks.size());
+    Arrays.fill(first, 0, blocks.size(), NONE);
+    for (int value = 0; value < keys.size; value++) {
+      next[value] = first[blockOf[value]];
+      first[blockOf[value]] = value;
+    }
+  }
+
+  /** Adds a block's new values, and leaves the bitmap empty again. */
+  private void update(int block) {
+    int oldLength = before.isNull(block) ? 0 : before.lengths[block];
+    after.reserveBytes(BITMAP_BYTES + Short.BYTES);
+    System.arraycopy(
+        before.data, oldLength == 0 ? 0 : before.starts[block], after.data, after.used, oldLength);
+    if (oldLength == BITMAP_BYTES) {
+      System.arraycopy(after.data, after.used, bitmap, 0, BITMAP_BYTES);
+    } else {
+      for (int at = 0; at < oldLength; at += Short.BYTES) {
+        mark(offsetAt(at));
+      }
+    }
+    int length = oldLength;
+    int added = 0;
+    for (int value = first[block]; value != NONE; value = next[value]) {
+      if (mark(offsets[value])) {
+        SHORTS.set(after.data, after.used + length, (short) offsets[value]);
+        length = Math.min(BITMAP_BYTES, length + Short.BYTES);
+        added++;
+      }
+    }
+    if (length == BITMAP_BYTES) {
+      System.arraycopy(bitmap, 0, after.data, after.used, BITMAP_BYTES);
+      Arrays.fill(bitmap, (byte) 0);
+    } else {
+      for (int at = 0; at < length; at += Short.BYTES) {
+        bitmap[offsetAt(at) / Byte.SIZE] = 0;
+      }
+    }
+    if (added > 0) {
+      spilled[groups[first[block]]] += added;
+      keys.addFrom(blocks.keys(), block);
+      after.addWritten(length);
+    }
+  }
+
+  private int offsetAt(int at) {
+    return (short) SHORTS.get(after.data, after.used + at);
+  }
+
+  /** Sets a value's bit, and returns whether it is new. */
+  private boolean mark(int offset) {
+    byte old = bitmap[offset / Byte.SIZE];
+    bitmap[offset / Byte.SIZE] = (byte) (old | (1 << (offset % Byte.SIZE)));
+    return bitmap[offset / Byte.SIZE] != old;
+  }
+}

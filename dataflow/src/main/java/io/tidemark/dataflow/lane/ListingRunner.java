@@ -1,0 +1,39 @@
+package io.tidemark.dataflow.lane;
+
+import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.graph.Schedule;
+import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.dataflow.pipeline.PipelineRunner;
+import io.tidemark.dataflow.topn.ListedTopN;
+import io.tidemark.dataflow.topn.Reserve;
+import io.tidemark.types.Batch;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Runs a short top-N for each partition, whose lists may be its view's table. */
+final class ListingRunner implements NodeRunner {
+  private final ListedTopN lists;
+  private final BiConsumer<Batch, Audience> publisher;
+
+  ListingRunner(Schedule.Task task, Node.Listing node) {
+    Reserve reserve =
+        node.reserveKey().map(key -> new Reserve(node.topN(), key, node.reserve())).orElse(null);
+    lists = new ListedTopN(node.topN(), node.table(), reserve);
+    if (task.isStored()) {
+      PipelineRunner columns = new PipelineRunner(task.graph().output());
+      StoredLayout layout = StoredLayout.of(task.graph());
+      publisher = (rows, audience) -> audience.publish(columns.run(rows), layout);
+    } else {
+      publisher = (rows, audience) -> audience.publish(rows);
+    }
+  }
+
+  @Override
+  public void run(Turn turn, List<Records> inputs, Audience audience) {
+    lists.process(
+        inputs.getFirst(),
+        turn.state(),
+        audience.isListening() ? rows -> publisher.accept(rows, audience) : null);
+  }
+}
