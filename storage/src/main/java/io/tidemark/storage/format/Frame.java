@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 public enum Frame {
-  DELTA('D', 2),
+  DELTA('D', 3),
   LOG_RECORD('L', 1),
   BLOCK('B', 1),
   DIRECTORY('S', 2),

@@ -1,6 +1,7 @@
 package io.tidemark.storage.format;
 
 import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import io.tidemark.types.codec.Varints;
@@ -65,6 +66,18 @@ public final class Input {
 
   public TableId table() {
     return new TableId(new RelationId(smallNumber()), smallNumber(), number() != 0);
+  }
+
+  /** Reads as {@link #bytes} does, this many times, and points the vector's rows at the bytes. */
+  public void pointAtStrings(BytesVector strings, int count) {
+    strings.reset(count);
+    strings.data = data;
+    for (int i = 0; i < count; i++) {
+      int length = smallNumber();
+      strings.starts[i] = at;
+      strings.lengths[i] = length;
+      at += length;
+    }
   }
 
   public byte[] bytes() {

@@ -2,7 +2,6 @@ package io.tidemark.storage.format;
 
 import io.tidemark.runtime.Disk;
 import io.tidemark.storage.TableId;
-import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.types.Stamp;
 import io.tidemark.types.codec.Varints;
 import java.nio.ByteBuffer;
@@ -57,14 +56,18 @@ public final class Output {
 
   /** Writes a length and that many bytes from off the heap. */
   public void bytes(long address, int length) {
-    number(length).reserve(length + Words.LOAD_SLACK_BYTES);
-    Words.load(address, length, data, size);
-    size += length;
+    reserve(Varints.MAX_BYTES + length + Words.LOAD_SLACK_BYTES);
+    int at = Varints.write(data, size, length);
+    Words.load(address, length, data, at);
+    size = at + length;
   }
 
-  /** Gets ready for about this many more bytes. */
-  public void prefetch(int bytes) {
-    Prefetch.range(data, size, bytes);
+  /** Appends the contents of another buffer. */
+  public Output append(Output other) {
+    reserve(other.size);
+    System.arraycopy(other.data, 0, data, size, other.size);
+    size += other.size;
+    return this;
   }
 
   /** Forgets all that was written after the buffer had this size. */
@@ -100,7 +103,7 @@ public final class Output {
     clear();
   }
 
-  void reserve(int bytes) {
+  public void reserve(int bytes) {
     if (bytes > data.length - size) {
       data = Arrays.copyOf(data, Math.max(Math.addExact(size, bytes), data.length * 2));
     }

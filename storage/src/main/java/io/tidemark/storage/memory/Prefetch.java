@@ -14,22 +14,13 @@ public final class Prefetch {
   private Prefetch() {}
 
   /** Fetches up to a cache line's worth of bytes from each address. */
-  public static void each(long[] addresses, int count, int bytes) {
+  public static void each(long[] addresses, int from, int to, int bytes) {
     long sum = 0;
-    for (int i = 0; i < count; i++) {
+    for (int i = from; i < to; i++) {
       sum += Native.getLong(addresses[i]);
     }
-    for (int i = 0; i < count; i++) {
+    for (int i = from; i < to; i++) {
       sum += Native.getLong(addresses[i] + bytes - Long.BYTES);
-    }
-    consume(sum);
-  }
-
-  public static void range(byte[] data, int from, int bytes) {
-    long sum = 0;
-    int end = from + Math.min(bytes, data.length - from);
-    for (int at = from; at < end; at += Memory.CACHE_LINE_BYTES) {
-      sum += data[at];
     }
     consume(sum);
   }

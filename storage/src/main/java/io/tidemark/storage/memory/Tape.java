@@ -17,8 +17,12 @@ public final class Tape {
   private int blocks;
   private long firstBlock;
   private long end;
-  private long prefetchedEnd;
-  private int room;
+  private long lastBlockEnd;
+  private long lastBlockShift;
+
+  /** How many bytes after the end are in the last block and have been prefetched. */
+  private int ready;
+
   private long heldBytes;
 
   /** Starts at a position that is a multiple of 64 KiB. */
@@ -30,20 +34,18 @@ public final class Tape {
 
   /** Returns the position of a new record of this many contiguous bytes. */
   public long append(int bytes) {
-    if (bytes > room) {
-      addBlock(bytes);
-      // A record that is larger than the span of a block's positions has the block to itself.
-      bytes = Math.min(bytes, room);
-    }
-    if (end + bytes > prefetchedEnd) {
-      int ahead = Math.min(room, PREFETCH_BYTES);
-      Prefetch.range(address(end), ahead);
-      prefetchedEnd = end + ahead;
+    if (bytes > ready) {
+      bytes = getReady(bytes);
     }
     long position = end;
-    end += bytes;
-    room -= bytes;
+    end = position + bytes;
+    ready -= bytes;
     return position;
+  }
+
+  /** As {@link #address}, for the record that was appended last. */
+  public long addressOfLast(long position) {
+    return position + lastBlockShift;
   }
 
   public long address(long position) {
@@ -72,13 +74,28 @@ public final class Tape {
     }
     blocks -= count;
     firstBlock += count;
-    room = blocks == 0 ? 0 : room;
+    if (blocks == 0) {
+      lastBlockEnd = end;
+      ready = 0;
+    }
     System.arraycopy(addresses, count, addresses, 0, blocks);
     System.arraycopy(sizes, count, sizes, 0, blocks);
   }
 
   public void free() {
     trim(end);
+  }
+
+  /** Makes room for a record, and returns how many positions it takes. */
+  private int getReady(int bytes) {
+    if (bytes > lastBlockEnd - end) {
+      addBlock(bytes);
+    }
+    int room = (int) (lastBlockEnd - end);
+    ready = Math.min(room, Math.max(bytes, PREFETCH_BYTES));
+    Prefetch.range(addressOfLast(end), Math.min(ready, PREFETCH_BYTES));
+    // A record that is larger than the span of a block's positions has the block to itself.
+    return Math.min(bytes, room);
   }
 
   private void addBlock(int bytes) {
@@ -91,6 +108,7 @@ public final class Tape {
     sizes[blocks] = size;
     heldBytes += size;
     end = (firstBlock + blocks++) << OFFSET_BITS;
-    room = (int) Math.min(size, MAX_BLOCK_BYTES);
+    lastBlockEnd = end + Math.min(size, MAX_BLOCK_BYTES);
+    lastBlockShift = address(end) - end;
   }
 }

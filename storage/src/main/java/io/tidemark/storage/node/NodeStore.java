@@ -52,6 +52,9 @@ final class NodeStore implements Store {
   /** The copies behind the shards, in their order. */
   private volatile List<Copy> copies = List.of();
 
+  /** The shards again, for the look-up that every point read makes. */
+  private volatile @Nullable NodeShard[] byNumber = {};
+
   private boolean closed;
 
   NodeStore(StoreOpener opener) {
@@ -84,7 +87,8 @@ final class NodeStore implements Store {
 
   @Override
   public @Nullable Shard shard(int shard) {
-    return shards.get(shard);
+    @Nullable NodeShard[] known = byNumber;
+    return shard >= 0 && shard < known.length ? known[shard] : null;
   }
 
   @Override
@@ -234,6 +238,9 @@ final class NodeStore implements Store {
             .map(shard -> shard.copy)
             .sorted(Comparator.comparingInt(copy -> copy.shard))
             .toList();
+    @Nullable NodeShard[] known = new NodeShard[copies.isEmpty() ? 0 : copies.getLast().shard + 1];
+    shards.forEach((number, shard) -> known[number] = shard);
+    byNumber = known;
     budget.shareBetween(Math.max(copies.size(), files.manifest.size()));
   }
 

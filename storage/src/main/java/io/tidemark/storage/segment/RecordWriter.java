@@ -55,9 +55,17 @@ public final class RecordWriter {
 
   /** Writes a whole record that all epochs see as this row. */
   public void write(long row) {
-    begin(row);
-    add(0, row);
-    end();
+    if (Row.isDeleted(row) || epochs.length == 0) {
+      begin(row);
+      add(0, row);
+      end();
+      return;
+    }
+    out.bytes(Row.key(row), Row.keyLength(row));
+    out.bytes(Row.value(row), Row.valueLength(row));
+    keys++;
+    dataBytes += Row.dataBytes(row);
+    afterRecord.run();
   }
 
   /** Adds a version, unless newer ones have served all the epochs from {@code since} on. */

@@ -6,7 +6,6 @@ import io.tidemark.storage.TableId;
 import io.tidemark.storage.segment.Lookup;
 import io.tidemark.storage.segment.Stack;
 import io.tidemark.storage.table.Cursor;
-import io.tidemark.storage.table.Page;
 import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.BytesVector;
@@ -37,6 +36,11 @@ class EpochReader implements ShardReader {
 
   @Override
   public void get(TableId id, BytesVector keys, BytesVector values) {
+    probe(id, keys, values);
+  }
+
+  /** Does a {@link #get}, and returns the probes that it last used. */
+  @Nullable Probes probe(TableId id, BytesVector keys, BytesVector values) {
     int firstValue = values.size;
     values.reserve(firstValue + keys.size);
     Probes probes = null;
@@ -50,7 +54,7 @@ class EpochReader implements ShardReader {
           for (; next < keys.size; next++) {
             values.addNull();
           }
-          return;
+          return null;
         }
         if (epoch.archive != null) {
           for (misses = IntStream.builder(); next < keys.size; next++) {
@@ -79,6 +83,7 @@ class EpochReader implements ShardReader {
         }
       }
     }
+    return probes;
   }
 
   @Override
@@ -103,7 +108,7 @@ class EpochReader implements ShardReader {
           break;
         }
         if (!needsDisk(table)) {
-          copy(scan.next(table, limit - (keys.size - first)), keys, values);
+          scan.next(table, limit - (keys.size - first)).copyTo(keys, values);
           continue;
         }
         stack = retainStack();
@@ -139,10 +144,10 @@ class EpochReader implements ShardReader {
     boolean needsDisk = needsDisk(table);
     IntStream.Builder misses = null;
     for (int i = from; i < to; i++) {
-      int slot = probes.seek(i);
-      long row = slot < 0 ? Row.NONE : tables.visible(probes.row(), epoch);
+      long newest = probes.find(i);
+      long row = newest == Row.NONE ? Row.NONE : tables.visible(newest, epoch);
       if (row == Row.NONE && history != null) {
-        row = history.find(probes.key(), epoch.mark);
+        row = history.find(probes.keyAt(i), epoch.mark);
       }
       if (row != Row.NONE && !Row.isDeleted(row)) {
         Row.addValue(row, values);
@@ -158,15 +163,5 @@ class EpochReader implements ShardReader {
 
   private static byte @Nullable [] lastKey(BytesVector keys, int first, byte @Nullable [] after) {
     return keys.size > first ? keys.bytes(keys.size - 1) : after;
-  }
-
-  private static void copy(Page page, BytesVector keys, BytesVector values) {
-    for (int i = 0; i < page.size(); i++) {
-      long row = page.row(i);
-      if (!Row.isDeleted(row)) {
-        Row.addKey(row, keys);
-        Row.addValue(row, values);
-      }
-    }
   }
 }

@@ -7,20 +7,21 @@ import io.tidemark.storage.format.Input;
 import io.tidemark.storage.format.Output;
 import io.tidemark.storage.format.Patch;
 import io.tidemark.storage.format.Words;
-import io.tidemark.storage.table.Key;
 import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.Stamp;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Changes the tables, as a leader by keys and values or as a replica by a delta. A delta is a frame
  * of runs, each of one table:
  *
  * <pre>
- * run:    table | (key | change)... | -1
+ * run:    table | count | key... | change...
  * change: value length, or -1 to delete | patch from the key's last value
  *     or: WHOLE | last value's length | value length | patch from nothing
  * </pre>
@@ -29,12 +30,25 @@ import java.util.List;
  * which spares the replica a read.
  */
 final class OpenEpoch extends EpochReader implements ShardWriter {
-  private static final int END_OF_RUN = -1;
   private static final int WHOLE = -2;
-  private static final int USUAL_ROW_BYTES = 24;
+  private static final int USUAL_CHANGE_BYTES = 16;
+  private static final int USUAL_KEY_BYTES = 8;
+
+  /** The slots of more keys would have left the processor's cache by the time of the put. */
+  private static final int MAX_CACHED_KEYS = 8192;
 
   private final Output delta = new Output();
   private final Residency residency;
+
+  /** The last get from each table, which spares a put of the same keys its search. */
+  private final Map<TableId, Probes> lastGets = new HashMap<>();
+
+  /** What one put has changed. */
+  private static final class Run {
+    final Output keys = new Output();
+    final Output changes = new Output();
+    int count;
+  }
 
   OpenEpoch(Tables tables) {
     super(
@@ -56,7 +70,11 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
         }
       }
     }
-    super.get(id, keys, values);
+    Probes probes = probe(id, keys, values);
+    if (probes != null && keys.size <= MAX_CACHED_KEYS) {
+      probes.remember();
+      lastGets.put(id, probes);
+    }
   }
 
   @Override
@@ -74,29 +92,18 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
         residency.fetch(table, keys);
       }
       tables.changes += keys.size;
-      Probes probes = new Probes(table.rows, keys);
-      int runStart = delta.size();
-      int rowsStart = delta.table(id).size();
-      tables.change(
-          table.rows,
-          probes,
-          keys.size,
-          (from, to) -> {
-            delta.prefetch((to - from) * USUAL_ROW_BYTES);
-            for (int i = from; i < to; i++) {
-              put(table, probes, i, values);
-            }
-          });
-      if (delta.size() == rowsStart) {
-        delta.rewind(runStart);
-      } else {
-        delta.number(END_OF_RUN);
-      }
+      Probes last = lastGets.remove(id);
+      putRun(
+          table,
+          last != null && last.reuse(table.rows, keys) ? last : new Probes(table.rows, keys),
+          keys,
+          values);
     }
   }
 
   /** Returns the delta of all puts since the last call. */
   byte[] takeDelta() {
+    lastGets.clear();
     Frame.end(delta, 0);
     byte[] changes = delta.take();
     Frame.DELTA.begin(delta);
@@ -106,11 +113,9 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
   void apply(byte[] changes) {
     Input in = Frame.DELTA.open(changes);
     BytesVector keys = new BytesVector();
-    keys.data = changes;
     while (in.hasMore()) {
       Table table = tables.findOrCreate(in.table());
-      findKeys(in, keys);
-      int runEnd = in.position();
+      in.pointAtStrings(keys, in.smallNumber());
       if (table.isPartial) {
         residency.fetch(table, table.awaitsLoad ? keys : patchedKeys(in, keys));
       }
@@ -122,41 +127,55 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
           keys.size,
           (from, to) -> {
             for (int i = from; i < to; i++) {
-              in.seek(keys.starts[i] + keys.lengths[i]);
               apply(table, probes, i, in);
             }
           });
-      in.seek(runEnd);
     }
   }
 
   private void apply(Table table, Probes probes, int index, Input in) {
-    int slot = probes.seek(index);
-    long old = probes.row();
-    int oldLength = valueLength(old);
+    long old = probes.find(index);
     int length = in.smallNumber();
     if (length == WHOLE) {
-      applyWhole(table, slot, probes.key(), old, in);
+      applyWhole(table, probes, index, old, in);
       return;
     }
-    long row = table.change(slot, probes.key(), old, length, tables.undo);
+    int oldLength = valueLength(old);
+    long row = table.change(probes, index, old, length, tables.undo);
     Patch.apply(in, Row.value(row), oldLength, length);
   }
 
-  private void applyWhole(Table table, int slot, Key key, long old, Input in) {
+  private void applyWhole(Table table, Probes probes, int index, long old, Input in) {
     int oldLength = in.smallNumber();
     int length = in.smallNumber();
-    long row = table.change(slot, key, old, length, tables.undo);
+    long row = table.change(probes, index, old, length, tables.undo);
     Patch.apply(in, Row.value(row), 0, length);
     if (old == Row.NONE && oldLength != Row.DELETED) {
-      table.liveBytes -= key.length() + oldLength;
+      table.liveBytes -= Row.keyLength(row) + oldLength;
       table.lastBlindVersion = Row.version(row);
     }
   }
 
-  private void put(Table table, Probes probes, int index, BytesVector values) {
-    int slot = probes.seek(index);
-    long old = probes.row();
+  private void putRun(Table table, Probes probes, BytesVector keys, BytesVector values) {
+    Run run = new Run();
+    run.keys.reserve(keys.size * USUAL_KEY_BYTES);
+    run.changes.reserve(keys.size * USUAL_CHANGE_BYTES);
+    tables.change(
+        table.rows,
+        probes,
+        keys.size,
+        (from, to) -> {
+          for (int i = from; i < to; i++) {
+            put(table, probes, i, values, run);
+          }
+        });
+    if (run.count > 0) {
+      delta.table(table.id).number(run.count).append(run.keys).append(run.changes);
+    }
+  }
+
+  private void put(Table table, Probes probes, int index, BytesVector values, Run run) {
+    long old = probes.find(index);
     int oldLength = valueLength(old);
     int length = values.isNull(index) ? Row.DELETED : values.lengths[index];
     int start = values.starts[index];
@@ -165,43 +184,35 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
       return;
     }
     boolean wasCold = table.isPartial && Row.version(old) < tables.diskMark;
-    long row = table.change(slot, probes.key(), old, length, tables.undo);
-    delta.bytes(Row.key(row), Row.keyLength(row));
+    long row = table.change(probes, index, old, length, tables.undo);
+    run.keys.bytes(Row.key(row), Row.keyLength(row));
+    run.count++;
     if (wasCold) {
-      delta.number(WHOLE).number(oldLength);
+      run.changes.number(WHOLE).number(oldLength);
       oldLength = 0;
     }
-    Patch.write(delta.number(length), Row.value(row), oldLength, values.data, start, length);
+    Patch.write(run.changes.number(length), Row.value(row), oldLength, values.data, start, length);
   }
 
   private static int valueLength(long row) {
     return row == Row.NONE ? Row.DELETED : Row.valueLength(row);
   }
 
-  /** Points the vector at the keys of a run, where they lie in the delta. */
-  private static void findKeys(Input in, BytesVector keys) {
-    keys.clear();
-    for (int length = in.smallNumber(); length != END_OF_RUN; length = in.smallNumber()) {
-      keys.used = in.position();
-      keys.addWritten(length);
-      in.seek(keys.used);
-      int valueLength = in.smallNumber();
-      if (valueLength == WHOLE) {
-        in.number();
-        valueLength = in.smallNumber();
-      }
-      Patch.skip(in, valueLength);
-    }
-  }
-
+  /** Looks ahead at a run's changes, and returns the keys of those that need the last value. */
   private static BytesVector patchedKeys(Input in, BytesVector keys) {
+    int start = in.position();
     BytesVector patched = new BytesVector();
     for (int i = 0; i < keys.size; i++) {
-      in.seek(keys.starts[i] + keys.lengths[i]);
-      if (in.smallNumber() != WHOLE) {
+      int length = in.smallNumber();
+      if (length == WHOLE) {
+        in.number();
+        length = in.smallNumber();
+      } else {
         patched.addFrom(keys, i);
       }
+      Patch.skip(in, length);
     }
+    in.seek(start);
     return patched;
   }
 }

@@ -5,6 +5,7 @@ import io.tidemark.storage.segment.Directory;
 import io.tidemark.storage.segment.Lookup;
 import io.tidemark.storage.segment.Merge;
 import io.tidemark.storage.segment.Stack;
+import io.tidemark.storage.table.Key;
 import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
 import io.tidemark.storage.table.RowMap;
@@ -49,7 +50,7 @@ final class Residency {
     Probes probes = new Probes(table.rows, keys);
     for (int next = 0; next < keys.size; ) {
       for (int end = probes.prepare(next); next < end; next++) {
-        if (probes.seek(next) < 0) {
+        if (probes.find(next) == Row.NONE) {
           missing.addFrom(keys, next);
         }
       }
@@ -158,10 +159,11 @@ final class Residency {
         keys.size,
         (from, to) -> {
           for (int i = from; i < to; i++) {
-            int slot = probes.seek(i);
+            Key key = probes.keyAt(i);
+            int slot = rows.seek(key);
             if (slot < 0) {
               int length = values.isNull(i) ? Row.DELETED : values.lengths[i];
-              long row = rows.add(slot, probes.key(), Row.bytes(keys.lengths[i], length));
+              long row = rows.add(slot, key, Row.bytes(keys.lengths[i], length));
               Row.setVersion(row, version);
               Row.setValueLength(row, length);
               Words.store(values.data, values.starts[i], length, Row.value(row));

@@ -1,5 +1,6 @@
 package io.tidemark.storage.shard;
 
+import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.storage.table.Cursor;
 import io.tidemark.storage.table.Page;
 import io.tidemark.storage.table.Row;
@@ -12,6 +13,8 @@ final class Scan {
   private final Page newest = new Page();
   private final Page pinned = new Page();
   private final Page visible = new Page();
+  private int[] doubtful = {};
+  private long[] earlier = {};
   private boolean finished;
 
   /** Takes one key's row as far as the undo log knows it, and its newest in the history. */
@@ -35,17 +38,18 @@ final class Scan {
    */
   Page next(Table table, int limit) {
     limit = Math.min(limit, Page.MAX_ROWS);
-    collect(table, limit);
+    int count = collect(table, limit);
     History history = table.history;
     if (history != null && epoch.pinned) {
       merge(history, limit, this::addVisible);
-    } else {
-      for (int i = 0; i < newest.size(); i++) {
-        addIfPresent(tables.visible(newest.row(i), epoch));
-      }
-      finished = !cursor.advancePast(newest);
+      return visible;
     }
-    return visible;
+    finished = !cursor.advancePast(newest);
+    for (int i = 0; i < count; i++) {
+      newest.set(doubtful[i], tables.visible(newest.row(doubtful[i]), epoch));
+    }
+    newest.closeGaps();
+    return newest;
   }
 
   /** Hands over the next page of keys that are in the rows, in the history, or in both. */
@@ -54,14 +58,33 @@ final class Scan {
     merge(history, Page.MAX_ROWS, action);
   }
 
-  private void collect(Table table, int limit) {
+  /**
+   * Takes a page of the newest rows, and returns how many of them the epoch may not see as they
+   * are. Those are few and come at random, so it finds them without a branch to mispredict.
+   */
+  private int collect(Table table, int limit) {
     table.rows.collect(cursor, limit, newest);
-    tables.undo.prefetch(newest, epoch.mark, visible);
-    visible.reset(limit);
+    if (doubtful.length < newest.size()) {
+      doubtful = new int[newest.size()];
+      earlier = new long[newest.size()];
+    }
+    int count = 0;
+    for (int i = 0; i < newest.size(); i++) {
+      long row = newest.row(i);
+      doubtful[count] = i;
+      count +=
+          (int) (((epoch.mark - 1 - Row.version(row)) | Row.valueLength(row)) >>> (Long.SIZE - 1));
+    }
+    for (int i = 0; i < count; i++) {
+      earlier[i] = tables.undo.firstLook(newest.row(doubtful[i]));
+    }
+    Prefetch.each(earlier, 0, count, Row.USUAL_BYTES);
+    return count;
   }
 
   /** Merges the two pages as far as both are known. */
   private void merge(History history, int limit, Versions action) {
+    visible.reset(limit);
     history.rows.collect(cursor, limit, pinned);
     int i = 0;
     int j = 0;

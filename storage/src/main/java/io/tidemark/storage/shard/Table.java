@@ -1,9 +1,11 @@
 package io.tidemark.storage.shard;
 
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Words;
 import io.tidemark.storage.memory.Memory;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.storage.table.Key;
+import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
 import io.tidemark.storage.table.RowMap;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +43,22 @@ final class Table {
    * Gives a key a new version, and returns its row. That still has the old value, as far as it
    * fits.
    *
-   * @param slot what a search for the key returned
-   * @param old the key's row, if it has one
+   * @param old the row of the key with that index, if it has one
    */
-  long change(int slot, Key key, long old, int valueLength, UndoLog undo) {
+  long change(Probes probes, int index, long old, int valueLength, UndoLog undo) {
+    int oldLength = old == Row.NONE ? Row.DELETED : Row.valueLength(old);
+    if ((oldLength | valueLength) < 0 || Words.padded(oldLength) != Words.padded(valueLength)) {
+      return reshape(probes.keyAt(index), old, valueLength, undo);
+    }
+    Row.setVersion(old, undo.save(this, old, Row.bytes(old), false));
+    Row.setValueLength(old, valueLength);
+    liveBytes += valueLength - oldLength;
+    return old;
+  }
+
+  /** As {@link #change}, for a row that comes, goes or takes a cell of another size. */
+  private long reshape(Key key, long old, int valueLength, UndoLog undo) {
+    int slot = rows.seek(key);
     int bytes = Row.bytes(key.length(), valueLength);
     long row = old == Row.NONE ? rows.add(slot, key, bytes) : old;
     int oldBytes = Row.bytes(row);

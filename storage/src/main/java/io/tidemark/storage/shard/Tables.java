@@ -155,7 +155,8 @@ final class Tables {
         keys.size,
         (from, to) -> {
           for (int i = from; i < to; i++) {
-            edit.apply(probes.seek(i), probes.key(), positions[i]);
+            Key key = probes.keyAt(i);
+            edit.apply(map.seek(key), key, positions[i]);
           }
         });
   }

@@ -3,7 +3,6 @@ package io.tidemark.storage.shard;
 import io.tidemark.storage.memory.Memory;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.storage.memory.Tape;
-import io.tidemark.storage.table.Page;
 import io.tidemark.storage.table.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,7 +32,7 @@ final class UndoLog {
   /** Saves a row that is about to change, and returns its next version. */
   long save(Table table, long row, int bytes, boolean deletes) {
     long position = tape.append(bytes);
-    Native.copyWords(row, tape.address(position), bytes);
+    Native.copyWords(row, tape.addressOfLast(position), bytes);
     UndoRun run = lastRun;
     if (run == null || run.table != table || run.end != position) {
       run = new UndoRun(table, position);
@@ -62,16 +61,10 @@ final class UndoLog {
     return row;
   }
 
-  /** Fetches the entries that {@link #visible} will first need for these rows, all at once. */
-  void prefetch(Page page, long mark, Page older) {
-    older.reset(page.size());
-    for (int i = 0; i < page.size(); i++) {
-      long version = Row.version(page.row(i));
-      if (version >= mark && version >= start) {
-        older.add(entry(version));
-      }
-    }
-    older.prefetch();
+  /** Returns where {@link #visible} first looks after a row, or else the row. */
+  long firstLook(long row) {
+    long version = Row.version(row);
+    return version >= start ? entry(version) : row;
   }
 
   /** Returns the positions of the run's entries with versions from one up to before a mark. */

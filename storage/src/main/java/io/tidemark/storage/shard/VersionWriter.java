@@ -66,8 +66,14 @@ final class VersionWriter {
         scan.nextVersions(table, history, (recent, older) -> write(recent, older, records));
       } else {
         Page page = scan.next(table, Page.MAX_ROWS);
+        long oldestMark = epochs.getFirst().mark;
         for (int i = 0; i < page.size(); i++) {
-          write(page.row(i), Row.NONE, records);
+          long row = page.row(i);
+          if (Row.version(row) >= oldestMark) {
+            write(row, Row.NONE, records);
+          } else if (Row.version(row) >= firstNewVersion) {
+            records.write(row);
+          }
         }
       }
       return !scan.isFinished();

@@ -51,8 +51,15 @@ public final class Key {
     return (int) ((state * FINISH) >>> 33);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   public Key set(byte[] data, int offset, int length) {
-    point(data, offset, length, hash(seed, data, offset, length));
+    // Storing a reference costs a barrier, and a batch's keys all lie in one array.
+    if (this.data != data) {
+      this.data = data;
+    }
+    this.offset = offset;
+    this.length = length;
+    this.hash = hash(seed, data, offset, length);
     return this;
   }
 
@@ -96,21 +103,6 @@ public final class Key {
     }
     Words.load(Row.key(row), bytes, copied, 0);
     return set(copied, 0, bytes);
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  void point(byte[] data, int offset, int length, int hash) {
-    // Storing a reference costs a barrier, and a batch's keys all lie in one array.
-    if (this.data != data) {
-      this.data = data;
-    }
-    this.offset = offset;
-    this.length = length;
-    this.hash = hash;
-  }
-
-  boolean matches(long row) {
-    return Row.keyLength(row) == length && Words.equal(Row.key(row), data, offset, length);
   }
 
   /** Compares this key with a row's, as unsigned bytes. */

@@ -1,6 +1,7 @@
 package io.tidemark.storage.table;
 
 import io.tidemark.storage.memory.Prefetch;
+import io.tidemark.types.BytesVector;
 import java.util.Arrays;
 
 /** The addresses of rows that follow each other in a scan. */
@@ -80,7 +81,35 @@ public final class Page {
     hashes = Arrays.copyOf(hashes, capacity);
   }
 
-  public void prefetch() {
-    Prefetch.each(rows, size, Row.USUAL_BYTES);
+  void prefetch() {
+    Prefetch.each(rows, 0, size, Row.USUAL_BYTES);
+  }
+
+  /** Puts another version of a row in its place, or {@link Row#NONE} until {@link #closeGaps}. */
+  public void set(int index, long row) {
+    rows[index] = row;
+  }
+
+  /** Removes the places without a row. The page can then no longer be compared. */
+  public void closeGaps() {
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      rows[kept] = rows[i];
+      kept += rows[i] == Row.NONE ? 0 : 1;
+    }
+    size = kept;
+  }
+
+  /** Appends the keys and values of the rows that are not tombstones. */
+  public void copyTo(BytesVector keys, BytesVector values) {
+    keys.reserve(keys.size + size);
+    values.reserve(values.size + size);
+    for (int i = 0; i < size; i++) {
+      long row = rows[i];
+      if (!Row.isDeleted(row)) {
+        Row.addKey(row, keys);
+        Row.addValue(row, values);
+      }
+    }
   }
 }

@@ -2,10 +2,12 @@ package io.tidemark.storage.table;
 
 import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.types.BytesVector;
+import java.util.Arrays;
 
 /**
  * Looks up a batch of keys in passes, first all slots and then all rows, so that their cache misses
- * overlap. The passes leave only hints, so the map may change between one key and the next.
+ * overlap. The passes leave only a hint for each key, so the map may change in between: a cell that
+ * still holds the key is its row, since a freed cell holds none.
  */
 public final class Probes {
   /** Small enough for the rows to stay in the first-level cache, and for readers not to notice. */
@@ -14,68 +16,97 @@ public final class Probes {
   private final RowMap map;
   private final BytesVector keys;
   private final Key key;
+
+  /** For each key a cell, or on the way there its home in the index. */
+  private final long[] hints;
+
   private final int[] hashes;
-  private final int[] slots;
-  private final long[] rows;
-  private final long[] entries;
-  private int first;
-  private long row;
+  private int[] hintedStarts = {};
+  private int hinted;
 
   public Probes(RowMap map, BytesVector keys) {
-    int capacity = Math.min(keys.size, MAX_KEYS);
     this.map = map;
     this.keys = keys;
     this.key = map.newKey();
-    this.hashes = new int[capacity];
-    this.slots = new int[capacity];
-    this.entries = new long[capacity];
-    this.rows = new long[capacity];
+    this.hints = new long[keys.size];
+    this.hashes = new int[Math.min(keys.size, MAX_KEYS)];
   }
 
   /** Prepares as many keys as fit from this one on, and returns the index after the last. */
   public int prepare(int first) {
-    this.first = first;
-    int count = Math.min(keys.size - first, hashes.length);
-    HashIndex index = map.index;
-    for (int i = 0; i < count; i++) {
-      hashes[i] = Key.hash(map.seed, keys.data, keys.starts[first + i], keys.lengths[first + i]);
-      rows[i] = index.addressOf(index.home(hashes[i]));
+    int end = Math.min(keys.size, first + MAX_KEYS);
+    if (end > hinted) {
+      Arrays.fill(hints, hinted, Math.max(hinted, first), Row.VACANT);
+      findHomes(first, end);
+      Prefetch.each(hints, first, end, HashIndex.USUAL_PROBE_BYTES);
+      findCells(first, end);
+      hinted = end;
     }
-    Prefetch.each(rows, count, HashIndex.USUAL_PROBE_BYTES);
-    long nowhere = index.addressOf(0);
-    for (int i = 0; i < count; i++) {
-      slots[i] = index.seek(hashes[i]);
-      entries[i] = index.get(slots[i]);
-      rows[i] =
-          HashIndex.hashOf(entries[i]) == hashes[i] ? map.heap.address((int) entries[i]) : nowhere;
+    if (end - first > 1) {
+      Prefetch.each(hints, first, end, Row.USUAL_BYTES);
     }
-    Prefetch.each(rows, count, Row.USUAL_BYTES);
-    return first + count;
+    return end;
   }
 
-  /** As {@link RowMap#seek}, for a prepared key. It also sets {@link #key} and {@link #row}. */
-  public int seek(int index) {
-    int i = index - first;
-    key.point(keys.data, keys.starts[index], keys.lengths[index], hashes[i]);
-    int slot = slots[i];
-    long entry = entries[i];
-    row = rows[i];
-    if (HashIndex.hashOf(entry) != key.hash || map.index.get(slot) != entry || !key.matches(row)) {
-      slot = map.seek(key);
-      row = slot < 0 ? Row.NONE : map.row(slot);
+  /** Returns a prepared key's row or tombstone, or {@link Row#NONE}. */
+  public long find(int index) {
+    long hint = hints[index];
+    if (Row.hasKey(hint, keys.data, keys.starts[index], keys.lengths[index])) {
+      return hint;
     }
-    return slot;
+    return search(index);
   }
 
-  public long row() {
-    return row;
+  /** Returns one of the keys, which is good until the next call. */
+  public Key keyAt(int index) {
+    return key.set(keys, index);
   }
 
   public boolean isFor(RowMap other) {
     return map == other;
   }
 
-  public Key key() {
-    return key;
+  /** Notes which key each hint is for, so that {@link #reuse} can tell. */
+  public void remember() {
+    hintedStarts = Arrays.copyOf(keys.starts, hinted);
+  }
+
+  /**
+   * Tells whether this can serve the keys, which it can if they are the remembered ones less some.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean reuse(RowMap other, BytesVector otherKeys) {
+    if (map != other || keys != otherKeys) {
+      return false;
+    }
+    int kept = 0;
+    for (int i = 0; i < hintedStarts.length && kept < keys.size; i++) {
+      hints[kept] = hints[i];
+      kept += hintedStarts[i] == keys.starts[kept] ? 1 : 0;
+    }
+    return kept == keys.size;
+  }
+
+  private long search(int index) {
+    int slot = map.seek(keyAt(index));
+    return slot < 0 ? Row.NONE : map.row(slot);
+  }
+
+  private void findHomes(int first, int end) {
+    HashIndex index = map.index;
+    for (int i = first; i < end; i++) {
+      int hash = Key.hash(map.seed, keys.data, keys.starts[i], keys.lengths[i]);
+      hashes[i - first] = hash;
+      hints[i] = index.addressOf(index.home(hash));
+    }
+  }
+
+  private void findCells(int first, int end) {
+    HashIndex index = map.index;
+    for (int i = first; i < end; i++) {
+      int hash = hashes[i - first];
+      long entry = index.get(index.seek(hash));
+      hints[i] = HashIndex.hashOf(entry) == hash ? map.heap.address((int) entry) : Row.VACANT;
+    }
   }
 }

@@ -1,8 +1,10 @@
 package io.tidemark.storage.table;
 
 import io.tidemark.storage.format.Words;
+import io.tidemark.storage.memory.Memory;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.types.BytesVector;
+import java.lang.foreign.Arena;
 
 /**
  * The layout of a row off the heap. Key and value are each padded with zeros to whole words.
@@ -21,7 +23,11 @@ public final class Row {
   public static final int HEADER_BYTES = 16;
 
   /** How much of a row is prefetched. */
-  static final int USUAL_BYTES = 56;
+  public static final int USUAL_BYTES = 56;
+
+  /** A cell that never holds a key. */
+  static final long VACANT =
+      Arena.global().allocate(Memory.CACHE_LINE_BYTES).fill((byte) -1).address();
 
   private static final int KEY_LENGTH = 8;
   private static final int VALUE_LENGTH = 12;
@@ -85,12 +91,22 @@ public final class Row {
     return key;
   }
 
+  /** The vector must have room for another row, as for {@link #addValue}. */
   public static void addKey(long row, BytesVector keys) {
     add(key(row), keyLength(row), keys);
   }
 
   public static void addValue(long row, BytesVector values) {
     add(value(row), valueLength(row), values);
+  }
+
+  static boolean hasKey(long cell, byte[] data, int at, int length) {
+    return keyLength(cell) == length && Words.equal(key(cell), data, at, length);
+  }
+
+  /** Makes a cell hold no key. */
+  static void vacate(long cell) {
+    Native.putInt(cell + KEY_LENGTH, -1);
   }
 
   /** Writes a tombstone of version zero. */
@@ -119,6 +135,6 @@ public final class Row {
   private static void add(long address, int length, BytesVector vector) {
     vector.reserveBytes(length + Words.LOAD_SLACK_BYTES);
     Words.load(address, length, vector.data, vector.used);
-    vector.addWritten(length);
+    vector.take(vector.size++, length);
   }
 }

@@ -46,6 +46,7 @@ final class RowHeap {
   void release(int reference) {
     long row = address(reference);
     int bytes = Row.bytes(row);
+    Row.vacate(row);
     usedBytes -= bytes;
     int words = bytes / Long.BYTES;
     if (words <= MAX_REUSED_WORDS) {
