@@ -1,11 +1,15 @@
 package io.tidemark.protocol;
 
+import static java.time.Duration.ofMillis;
 import java.time.Duration;
 
 /**
  * How often things happen in a cluster of some size.
  *
  * @param epoch how long an epoch stays open unless somebody waits for it
+ * @param longestEpoch up to this, an epoch stays open for as long as the last took to commit
+ * @param overhead how long an empty epoch may take to seal
+ * @param idle how long a lane lets events gather, since small batches cost much more for each
  * @param heartbeat the longest that a worker goes without a report
  * @param late after this long without a report, the leader asks the worker for one
  * @param silence after this long, the worker counts as failed
@@ -13,27 +17,34 @@ import java.time.Duration;
  * @param check how often the leader looks for failures
  */
 public record Tempo(
-    Duration epoch,
-    Duration heartbeat,
+    Duration epoch, Duration longestEpoch, Duration overhead, Duration idle, Duration heartbeat,
     Duration late,
     Duration silence,
     Duration resend,
     Duration check) {
-  public static final Tempo DIRECT = ofMillis(200, 50, 75, 1000, 100, 50);
+  public static final Tempo DIRECT =
+      new Tempo(
+          ofMillis(200),
+          ofMillis(200),
+          Duration.ZERO,
+          ofMillis(4),
+          ofMillis(50),
+          ofMillis(75),
+          ofMillis(1000),
+          ofMillis(100),
+          ofMillis(50));
 
-  /** An epoch costs each worker a message for each group, so epochs lengthen with their number. */
+  /** Each epoch has a fixed cost that grows with the number of groups, so epochs lengthen too. */
   static Tempo grouped(int groups) {
-    return ofMillis(Math.clamp(13L * groups, 200, 400), 250, 600, 1500, 600, 150);
-  }
-
-  private static Tempo ofMillis(
-      long epoch, long heartbeat, long late, long silence, long resend, long check) {
     return new Tempo(
-        Duration.ofMillis(epoch),
-        Duration.ofMillis(heartbeat),
-        Duration.ofMillis(late),
-        Duration.ofMillis(silence),
-        Duration.ofMillis(resend),
-        Duration.ofMillis(check));
+        ofMillis(Math.clamp(200 + 6L * groups, 200, 400)),
+        ofMillis(600),
+        ofMillis(500),
+        ofMillis(30),
+        ofMillis(300),
+        ofMillis(750),
+        ofMillis(1750),
+        ofMillis(750),
+        ofMillis(150));
   }
 }

@@ -63,6 +63,7 @@ public final class EpochDriver {
   private long timeMicros;
   private long proposedNanos;
   private long resentNanos;
+ private long intervalNanos;
   private boolean windingDown;
   private boolean lastClosed;
 
@@ -206,7 +207,7 @@ public final class EpochDriver {
     if (lastClosed) {
       return false;
     }
-    if (ageNanos >= tempo.epoch().toNanos() * pacing.stretch()) {
+    if (ageNanos >= Math.max(intervalNanos, tempo.epoch().toNanos() * pacing.stretch())) {
       return inFlight < MAX_IN_FLIGHT;
     }
     return inFlight == 0 && ageNanos >= HURRIED_NANOS && isAwaited(open);
@@ -279,7 +280,7 @@ public final class EpochDriver {
           epoch.closedNanos,
           clock.nanos(),
           epoch.results.stream().mapToInt(EpochResult::mostEvents).max().orElse(0),
-          epoch.planned.plan());
+          epoch.planned.plan(), tempo.overhead());
     }
     if (commits.copies().lacksCopies() || !allHaveStored()) {
       return false;
@@ -288,8 +289,9 @@ public final class EpochDriver {
         new EpochSummary(epoch.planned, epoch.timeMicros, epoch.results, proposed);
     CommittedEpoch next = summary.toCommit(watch, clock.wallMillis());
     commits.commit(proposed.stamp(), next);
-    proposed = next;
-    proposedNanos = clock.nanos();
+    proposed = next; proposedNanos = clock.nanos();
+ // Epochs that queue behind each other only add their fixed cost and their wait.
+ intervalNanos = Math.min(tempo.longestEpoch().toNanos(), (intervalNanos + proposedNanos - epoch.closedNanos) / 2);
     summary.readings().forEach(reading -> reportFailure(epoch.planned.catalog(), reading));
     builds.review(epoch.planned.catalog(), next);
     return true;

@@ -56,8 +56,8 @@ public final class Pacing {
   }
 
   /** Learns from an epoch that all members have just sealed. */
-  void observe(long closedNanos, long nowNanos, int mostEvents, EpochPlan plan) {
-    long targetNanos = deepBacklog ? DEEP_TARGET_NANOS : TARGET_NANOS;
+  void observe(long closedNanos, long nowNanos, int mostEvents, EpochPlan plan, Duration overhead) {
+    long targetNanos = overhead.toNanos() + (deepBacklog ? DEEP_TARGET_NANOS : TARGET_NANOS);
     builds.observe(nowNanos - closedNanos, plan, targetNanos);
     // The wait behind an earlier epoch says nothing about this one's size.
     long workNanos = Math.min(nowNanos - closedNanos, nowNanos - sealedNanos.orElse(closedNanos));

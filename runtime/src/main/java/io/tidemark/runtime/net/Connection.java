@@ -30,7 +30,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
    */
   private static final int CONNECT_TIMEOUT_MILLIS = 900;
 
-  private static final long TICK_MILLIS = 250;
+  private static final Duration TICK = Duration.ofMillis(250);
 
   private final Hello hello;
   private final Outbox outbox;
@@ -116,11 +116,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       context.pipeline().addFirst(tls.connect(context.alloc()));
     }
     context.writeAndFlush(hello.toFrame());
-    var ticks =
-        context
-            .executor()
-            .scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
-    context.channel().closeFuture().addListener(_ -> ticks.cancel(false));
+Sockets.atEndOf(TICK, context.executor(), () -> tick(context));
   }
 
   @Override
@@ -182,12 +178,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   /** Counts ticks rather than time, so that a pause of this process is not blamed on the peer. */
-  private void tick() {
+  private void tick(ChannelHandlerContext context) {
     boolean expectsReceipt = awaitingReceipt || writing;
     Duration patience = Traffic.of(hello.channel()).patience;
-    if (expectsReceipt && ++silentTicks * TICK_MILLIS > patience.toMillis()) {
-      close("the peer has read nothing for " + patience.toMillis() + " ms");
-    }
+    if (expectsReceipt && ++silentTicks * TICK.toMillis() > patience.toMillis()) {
+      close("the peer has read nothing for " + patience.toMillis() + " ms"); }
+ if (!ended) { Sockets.atEndOf(TICK, context.executor(), () -> tick(context)); }
   }
 
   boolean isWelcomed() {

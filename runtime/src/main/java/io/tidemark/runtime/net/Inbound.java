@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in exceptionCaught or a closed socket.
 final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
-  private static final long RECEIPT_DELAY_MILLIS = 200;
+  
 
   private final Hello hello;
   private final FrameReader frames;
@@ -34,9 +34,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
     frames.read(bytes);
     if (!receiptDue) {
       receiptDue = true;
-      context
-          .executor()
-          .schedule(() -> sendReceipt(context), RECEIPT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+      Sockets.atEndOf(Traffic.of(hello.channel()).receiptDelay(), context.executor(), () -> sendReceipt(context));
     }
   }
 

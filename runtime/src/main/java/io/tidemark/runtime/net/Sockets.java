@@ -2,6 +2,8 @@ package io.tidemark.runtime.net;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -60,6 +62,12 @@ final class Sockets implements AutoCloseable {
   /** Returns what encrypts every connection, or null if they are plain. */
   @Nullable PeerTls tls() {
     return tls;
+  }
+
+  /** Runs a task when the period next ends, so that all connections' timers share one wake-up. */
+  static void atEndOf(Duration period, EventExecutor loop, Runnable task) {
+    long nanos = period.toNanos();
+    var _ = loop.schedule(task, nanos - Math.floorMod(System.nanoTime(), nanos), TimeUnit.NANOSECONDS);
   }
 
   EventLoop nextLoop(Traffic traffic) {

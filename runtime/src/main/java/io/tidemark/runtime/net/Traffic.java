@@ -10,7 +10,7 @@ enum Traffic {
   BULK(
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2),
       256 << 20,
-      Duration.ofSeconds(3));
+      Duration.ofSeconds(4));
 
   final int threads;
 
@@ -24,6 +24,11 @@ enum Traffic {
     this.threads = threads;
     this.maxWaitingBytes = maxWaitingBytes;
     this.patience = patience;
+  }
+
+  /** Returns how long a receiver may take to show that it reads. */
+  Duration receiptDelay() {
+    return patience.dividedBy(4);
   }
 
   static Traffic of(Channel channel) {

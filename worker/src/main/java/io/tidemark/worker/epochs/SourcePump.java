@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * Runs stage 0 on one lane: reads events for the open epoch, in bounded steps, up to its budget.
  */
 final class SourcePump {
-  /** An idle lane lets events gather, since small batches cost much more for each event. */
-  private static final Duration IDLE = Duration.ofMillis(4);
-
   private static final int BUSY_EVENTS = 2048;
   private static final long FLUSH_BYTES = 4 << 20;
 
@@ -35,7 +32,8 @@ final class SourcePump {
   private final WorkerContext context;
   private final Lane lane;
   private final Share share;
-  private final Listener listener;
+  private final Duration idle;
+ private final Listener listener;
   private final long maxEpochBytes;
   private @Nullable Epoch open;
   private long flushedBytes;
@@ -52,7 +50,8 @@ final class SourcePump {
         Epoch epoch, Dataflow.Output output, List<EpochResult.Reading> readings, int events);
   }
 
-  SourcePump(WorkerContext context, Share share, Listener listener) {
+  SourcePump(WorkerContext context, Share share, Duration idle, Listener listener) {
+ this.idle = idle;
     this.context = context;
     this.lane = context.lanes().get(share.lane());
     this.share = share;
@@ -121,7 +120,7 @@ final class SourcePump {
     if (read >= BUSY_EVENTS) {
       runOnLane(this::step);
     } else {
-      context.tenure().runLater(lane.loop(), IDLE, context.tenure().contained(this::step));
+      context.tenure().runLater(lane.loop(), idle, context.tenure().contained(this::step));
     }
   }
 }

@@ -18,6 +18,9 @@ import java.util.stream.IntStream;
  * In a grid, rows go along the sender's column to the leader's group, and then within that group.
  */
 public final class Routes {
+  /** Fewer relays send fewer messages within their group, but each carries more rows. */
+  private static final int SEATS_PER_RELAY = 4;
+
   private Routes() {}
 
   /**
@@ -48,11 +51,10 @@ public final class Routes {
   }
 
   private record Group(List<NodeId> seats, List<NodeId> present) {
-    /** Returns who takes in a column's rows: whoever sits in it, or else a stand-in. */
+    /** Returns who takes in a column's rows: the holder of its seat, or else a stand-in. */
     NodeId relay(int column, Set<NodeId> members) {
-      for (int step = 0; ; step++) {
-        // Neighbours share a machine and fail together, so each looks half the group away.
-        int seat = step == 0 ? column : column + seats.size() / 2 + step - 1;
+      // Neighbours share a machine, so relays sit apart.
+      for (int seat = column * SEATS_PER_RELAY + 1; ; seat++) {
         NodeId node = seats.get(seat % seats.size());
         if (members.contains(node)) {
           return node;
@@ -63,7 +65,8 @@ public final class Routes {
 
   private static Hop columnHop(
       Placement placement, List<Group> groups, Set<NodeId> members, NodeId self) {
-    int width = groups.stream().mapToInt(group -> group.seats.size()).min().orElseThrow();
+    int smallest = groups.stream().mapToInt(group -> group.seats.size()).min().orElseThrow();
+ int width = Math.max(2, smallest / SEATS_PER_RELAY);
     List<Circle> columns = new ArrayList<>();
     for (int i = 0; i < width; i++) {
       int column = i;
@@ -79,7 +82,7 @@ public final class Routes {
             new Circle(
                 senders,
                 groups.stream().map(group -> group.relay(column, members)).toList(),
-                senders.get(column % senders.size())));
+                senders.get(column * senders.size() / width)));
       }
     }
     Map<NodeId, Integer> groupOf = new HashMap<>();
