@@ -1,6 +1,7 @@
 package io.tidemark.protocol;
 
 import static java.time.Duration.ofMillis;
+
 import java.time.Duration;
 
 /**
@@ -17,7 +18,11 @@ import java.time.Duration;
  * @param check how often the leader looks for failures
  */
 public record Tempo(
-    Duration epoch, Duration longestEpoch, Duration overhead, Duration idle, Duration heartbeat,
+    Duration epoch,
+    Duration longestEpoch,
+    Duration overhead,
+    Duration idle,
+    Duration heartbeat,
     Duration late,
     Duration silence,
     Duration resend,

@@ -2,6 +2,7 @@ package io.tidemark.bench.marrowgate;
 
 import io.tidemark.connectors.marketplace.Marketplace;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,20 @@ final class LoadOptions {
       description = "Takes the events from the built-in generator instead of Kafka.")
   boolean generator;
 
+  @Option(
+      names = "--start",
+      paramLabel = "INSTANT",
+      description =
+          "When the first event and query are due, such as 2027-01-05T12:00:00Z. Default: at once.")
+  @Nullable Instant start;
+
+  @Option(
+      names = "--beside",
+      description =
+          "Only sends and checks queries, beside a run with the same --seed, --start, --rate and"
+              + " --keys. Several machines can so share the queries.")
+  boolean beside;
+
   long queriesPerSecond() {
     return queries != null ? queries : rate / EVENTS_PER_QUERY;
   }
@@ -74,6 +89,9 @@ final class LoadOptions {
   List<Integer> holdSeconds() {
     int end = warmupSeconds + seconds;
     List<Integer> at = new ArrayList<>();
+    if (beside) {
+      return at;
+    }
     if (pinSeconds > 0) {
       at.add(Math.max(0, end - pinSeconds));
     }

@@ -34,7 +34,11 @@ public final class MainJob {
             .allMatch(value -> value >= 0),
         "no count or duration may be negative");
     require(!load.generator || load.backlog == 0, "--backlog needs Kafka");
-    where.needsKafka = !load.generator;
+    require(load.start == null || load.backlog == 0, "--start and --backlog exclude each other");
+    require(
+        !load.beside || (load.start != null && !isLocal()),
+        "--beside needs --start and --gateways");
+    where.needsKafka = !load.generator && !load.beside;
     try (Testbed testbed = new Testbed(where)) {
       System.out.printf("Seed %d; logs in %s%n", load.seed, testbed.dir());
       testbed.start();

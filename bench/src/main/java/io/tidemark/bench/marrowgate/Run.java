@@ -5,6 +5,7 @@ import io.tidemark.bench.check.HeldEpoch;
 import io.tidemark.bench.check.Verdict;
 import io.tidemark.bench.load.EventLoad;
 import io.tidemark.bench.load.EventSupply;
+import io.tidemark.bench.load.ForeignEvents;
 import io.tidemark.bench.load.GeneratedEvents;
 import io.tidemark.bench.load.QueryLoad;
 import io.tidemark.bench.load.QueryResults;
@@ -17,6 +18,7 @@ import io.tidemark.bench.wire.Gateway;
 import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.connectors.marketplace.Marketplace;
 import io.tidemark.connectors.marketplace.Schedule;
+import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -50,7 +52,7 @@ final class Run {
 
   Outcome call() throws SQLException, InterruptedException, ExecutionException {
     Duration backlogAge = Duration.ofMillis(Math.ceilDiv(options.backlog * 1000, options.rate));
-    if (!options.generator) {
+    if (!options.generator && !options.beside) {
       for (EventStream stream : EventStream.values()) {
         Duration retention =
             scenario.retention(stream, backlogAge.plusSeconds(options.retentionSeconds));
@@ -61,12 +63,15 @@ final class Run {
         execute(Scripts.views());
       }
     }
-    long startMillis = System.currentTimeMillis() - backlogAge.toMillis();
+    long startMillis =
+        options.start == null
+            ? System.currentTimeMillis() - backlogAge.toMillis()
+            : options.start.toEpochMilli();
     Schedule schedule = new Schedule(startMillis, options.rate, PARTITIONS);
     Marketplace marketplace =
         scenario.shape(new Marketplace(options.seed, schedule, options.population()));
     try (EventSupply events = startEvents(marketplace);
-        EpochWatcher watcher = new EpochWatcher(gateways, PARTITIONS)) {
+        EpochWatcher watcher = watchFrom(startMillis)) {
       if (options.backlog > 0) {
         createViewsOverBacklog(schedule, events, watcher);
       }
@@ -78,7 +83,15 @@ final class Run {
     }
   }
 
+  private EpochWatcher watchFrom(long startMillis) throws InterruptedException {
+    Thread.sleep(Math.max(0, startMillis - System.currentTimeMillis()));
+    return new EpochWatcher(gateways, PARTITIONS);
+  }
+
   private EventSupply startEvents(Marketplace marketplace) throws SQLException {
+    if (options.beside) {
+      return new ForeignEvents(marketplace.schedule());
+    }
     if (!options.generator) {
       return EventLoad.start(marketplace, testbed.brokers());
     }
@@ -108,7 +121,7 @@ final class Run {
   private Outcome measure(Marketplace marketplace, EventSupply events, EpochWatcher watcher)
       throws SQLException, InterruptedException {
     Schedule schedule = marketplace.schedule();
-    Auditor auditor = new Auditor(gateways.reversed());
+    Auditor auditor = options.beside ? null : new Auditor(gateways.reversed());
     QueryResults results;
     List<Tick> ticks;
     long endMillis;
@@ -120,7 +133,7 @@ final class Run {
                 gateways,
                 options.queriesPerSecond(),
                 options.connections,
-                options.seed,
+                options.beside ? new SecureRandom().nextLong() : options.seed,
                 scenario::queryEnded)) {
       results = queries.results();
       scenario.loadStarts(
@@ -132,7 +145,10 @@ final class Run {
       told = scenario.loadEnded();
     }
     boolean drained = watcher.awaitIncluding(Offsets.dueBy(schedule, endMillis), STANDSTILL);
-    hold();
+    if (!options.beside) {
+      hold();
+    }
+    List<Auditor.Audit> audits = auditor == null ? List.of() : auditor.audits();
     watcher.close();
     System.out.println("Checking all tables at " + held.size() + " epochs");
     List<Sighting> sightings = watcher.sightings();
@@ -141,13 +157,15 @@ final class Run {
             marketplace,
             sightings,
             Stream.concat(results.samples().stream(), told.answers().stream()).toList(),
-            Stream.concat(auditor.audits().stream(), told.audits().stream()).toList(),
+            Stream.concat(audits.stream(), told.audits().stream()).toList(),
             held);
     watcher.violations().forEach(verdict::addWrong);
     List<String> failures =
-        Stream.concat(auditor.failures().stream(), watcher.failures().stream()).toList();
-    return new Outcome(
-        schedule, ticks, sightings, results, auditor.audits(), failures, drained, verdict);
+        Stream.concat(
+                auditor == null ? Stream.empty() : auditor.failures().stream(),
+                watcher.failures().stream())
+            .toList();
+    return new Outcome(schedule, ticks, sightings, results, audits, failures, drained, verdict);
   }
 
   /** Waits through the warm-up and the measured time, and returns the ticks of the latter. */

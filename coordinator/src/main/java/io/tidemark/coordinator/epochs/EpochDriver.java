@@ -63,7 +63,7 @@ public final class EpochDriver {
   private long timeMicros;
   private long proposedNanos;
   private long resentNanos;
- private long intervalNanos;
+  private long intervalNanos;
   private boolean windingDown;
   private boolean lastClosed;
 
@@ -280,7 +280,8 @@ public final class EpochDriver {
           epoch.closedNanos,
           clock.nanos(),
           epoch.results.stream().mapToInt(EpochResult::mostEvents).max().orElse(0),
-          epoch.planned.plan(), tempo.overhead());
+          epoch.planned.plan(),
+          tempo.overhead());
     }
     if (commits.copies().lacksCopies() || !allHaveStored()) {
       return false;
@@ -289,9 +290,13 @@ public final class EpochDriver {
         new EpochSummary(epoch.planned, epoch.timeMicros, epoch.results, proposed);
     CommittedEpoch next = summary.toCommit(watch, clock.wallMillis());
     commits.commit(proposed.stamp(), next);
-    proposed = next; proposedNanos = clock.nanos();
- // Epochs that queue behind each other only add their fixed cost and their wait.
- intervalNanos = Math.min(tempo.longestEpoch().toNanos(), (intervalNanos + proposedNanos - epoch.closedNanos) / 2);
+    proposed = next;
+    proposedNanos = clock.nanos();
+    // Epochs that queue behind each other only add their fixed cost and their wait.
+    intervalNanos =
+        Math.min(
+            tempo.longestEpoch().toNanos(),
+            (intervalNanos + proposedNanos - epoch.closedNanos) / 2);
     summary.readings().forEach(reading -> reportFailure(epoch.planned.catalog(), reading));
     builds.review(epoch.planned.catalog(), next);
     return true;

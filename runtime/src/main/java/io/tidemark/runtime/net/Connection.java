@@ -10,7 +10,6 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +115,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       context.pipeline().addFirst(tls.connect(context.alloc()));
     }
     context.writeAndFlush(hello.toFrame());
-Sockets.atEndOf(TICK, context.executor(), () -> tick(context));
+    Sockets.atEndOf(TICK, context.executor(), () -> tick(context));
   }
 
   @Override
@@ -182,8 +181,11 @@ Sockets.atEndOf(TICK, context.executor(), () -> tick(context));
     boolean expectsReceipt = awaitingReceipt || writing;
     Duration patience = Traffic.of(hello.channel()).patience;
     if (expectsReceipt && ++silentTicks * TICK.toMillis() > patience.toMillis()) {
-      close("the peer has read nothing for " + patience.toMillis() + " ms"); }
- if (!ended) { Sockets.atEndOf(TICK, context.executor(), () -> tick(context)); }
+      close("the peer has read nothing for " + patience.toMillis() + " ms");
+    }
+    if (!ended) {
+      Sockets.atEndOf(TICK, context.executor(), () -> tick(context));
+    }
   }
 
   boolean isWelcomed() {

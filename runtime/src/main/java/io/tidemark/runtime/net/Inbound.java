@@ -6,7 +6,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.tidemark.runtime.Receivers;
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +15,6 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in exceptionCaught or a closed socket.
 final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
-  
 
   private final Hello hello;
   private final FrameReader frames;
@@ -34,7 +32,10 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
     frames.read(bytes);
     if (!receiptDue) {
       receiptDue = true;
-      Sockets.atEndOf(Traffic.of(hello.channel()).receiptDelay(), context.executor(), () -> sendReceipt(context));
+      Sockets.atEndOf(
+          Traffic.of(hello.channel()).receiptDelay(),
+          context.executor(),
+          () -> sendReceipt(context));
     }
   }
 

@@ -2,8 +2,6 @@ package io.tidemark.runtime.net;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.util.concurrent.EventExecutor;
-import java.time.Duration;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -19,9 +17,11 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Linux;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -67,7 +67,8 @@ final class Sockets implements AutoCloseable {
   /** Runs a task when the period next ends, so that all connections' timers share one wake-up. */
   static void atEndOf(Duration period, EventExecutor loop, Runnable task) {
     long nanos = period.toNanos();
-    var _ = loop.schedule(task, nanos - Math.floorMod(System.nanoTime(), nanos), TimeUnit.NANOSECONDS);
+    var _ =
+        loop.schedule(task, nanos - Math.floorMod(System.nanoTime(), nanos), TimeUnit.NANOSECONDS);
   }
 
   EventLoop nextLoop(Traffic traffic) {

@@ -71,7 +71,10 @@ public final class EpochPipeline {
         IntStream.range(0, lanes)
             .mapToObj(lane ->
                 new SourcePump(
-                    context, new Share(placement.members(), context.self(), lane, lanes), placement.grid().tempo().idle(), listener))
+                    context,
+                    new Share(placement.members(), context.self(), lane, lanes),
+                    placement.grid().tempo().idle(),
+                    listener))
             .toList();
     writes = new WriteSequencer(context.network(), requests);
     opened = placement.base().epoch();

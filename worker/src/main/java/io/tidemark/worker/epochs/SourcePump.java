@@ -33,7 +33,7 @@ final class SourcePump {
   private final Lane lane;
   private final Share share;
   private final Duration idle;
- private final Listener listener;
+  private final Listener listener;
   private final long maxEpochBytes;
   private @Nullable Epoch open;
   private long flushedBytes;
@@ -51,7 +51,7 @@ final class SourcePump {
   }
 
   SourcePump(WorkerContext context, Share share, Duration idle, Listener listener) {
- this.idle = idle;
+    this.idle = idle;
     this.context = context;
     this.lane = context.lanes().get(share.lane());
     this.share = share;

@@ -66,7 +66,7 @@ public final class Routes {
   private static Hop columnHop(
       Placement placement, List<Group> groups, Set<NodeId> members, NodeId self) {
     int smallest = groups.stream().mapToInt(group -> group.seats.size()).min().orElseThrow();
- int width = Math.max(2, smallest / SEATS_PER_RELAY);
+    int width = Math.max(2, smallest / SEATS_PER_RELAY);
     List<Circle> columns = new ArrayList<>();
     for (int i = 0; i < width; i++) {
       int column = i;
