@@ -12,5 +12,10 @@
   <description>SQL types, column batches, identifiers and errors.</description>
 
   <dependencies>
+    <dependency>
+      <groupId>ch.randelshofer</groupId>
+      <artifactId>fastdoubleparser</artifactId>
+      <version>2.0.1</version>
+    </dependency>
   </dependencies>
 </project>

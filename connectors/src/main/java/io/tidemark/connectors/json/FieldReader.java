@@ -7,6 +7,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
+import io.tidemark.types.text.Utf8;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,24 +20,28 @@ sealed class FieldReader
   final Lead lead;
   final SqlType type;
 
+  /** Valid text of up to so many bytes needs no further check. */
+  final int sureBytes;
+
   /** Null if the value is only checked, as text. */
   private final @Nullable Vector column;
 
   private final Tokens tokens = new Tokens();
-  private final StrictUtf8 utf8 = new StrictUtf8();
   private final Unescaper unescaper = new Unescaper();
 
   FieldReader(Lead lead, SqlType type, @Nullable Vector column) {
     this.lead = lead;
     this.type = type;
     this.column = column;
+    boolean text = type.kind() == SqlType.Kind.TEXT || type.kind() == SqlType.Kind.VARCHAR;
+    sureBytes = !text ? -1 : type.precision() == SqlType.ANY ? Integer.MAX_VALUE : type.precision();
   }
 
   static FieldReader of(Lead lead, SqlType type, Vector column) {
     return switch (type.kind()) {
       case INTEGER, BIGINT -> new IntegerReader(lead, type, column);
       case NUMERIC -> new NumericReader(lead, type, column);
-      case TEXT -> new TextReader(lead, column);
+      case TEXT, VARCHAR -> new TextReader(lead, type, column);
       case TIMESTAMP, TIMESTAMPTZ -> new TimestampReader(lead, type, column);
       default -> new FieldReader(lead, type, column);
     };
@@ -70,7 +75,7 @@ sealed class FieldReader
       column.size = row;
     }
     if (lead.standsAt(events.bytes, at, end)) {
-      after = readValue(events.bytes, Tokens.skipSpace(events.bytes, at + lead.length, end), end);
+      after = readValue(events.bytes, at + lead.length, end);
     }
     if (column != null && column.size == row) {
       column.setNull(row);
@@ -80,8 +85,8 @@ sealed class FieldReader
 
   private int readValue(byte[] bytes, int at, int end) {
     tokens.forgetStrings();
-    int after = tokens.valueEnd(bytes, at, end, 0);
-    if (after == DECLINED || !(tokens.stringsWereAscii() || utf8.isValid(bytes, at, after))) {
+    int after = tokens.unspacedValueEnd(bytes, at, end);
+    if (after == DECLINED || !(tokens.stringsWereAscii() || Utf8.isValid(bytes, at, after))) {
       return DECLINED;
     }
     if (lead.column < 0 || bytes[at] == 'n') {
@@ -100,7 +105,7 @@ sealed class FieldReader
   }
 
   private boolean add(byte[] text, int from, int length) {
-    if (column instanceof BytesVector strings && type.kind() == SqlType.Kind.TEXT) {
+    if (column instanceof BytesVector strings && length <= sureBytes) {
       strings.add(text, from, length);
     } else if (column != null) {
       try {

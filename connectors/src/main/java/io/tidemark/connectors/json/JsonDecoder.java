@@ -67,7 +67,7 @@ public final class JsonDecoder {
 
   /** Adds the events that can be read, in order, and empties the list. */
   public void addAll(Events events, Events.Rejections rejections) {
-    Shape shape = events.size == 0 ? null : shapes.next(events.size);
+    Shape shape = events.size == 0 ? null : shapes.next(events);
     int firstRow = rows;
     if (shape != null) {
       shape.read(events, firstRow);

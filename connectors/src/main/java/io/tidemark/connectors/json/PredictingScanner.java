@@ -4,6 +4,7 @@ import static io.tidemark.connectors.json.Tokens.DECLINED;
 import static io.tidemark.connectors.json.Tokens.expect;
 import static io.tidemark.connectors.json.Tokens.skipSpace;
 
+import io.tidemark.types.text.Utf8;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PredictingScanner {
   private static final int KNOWN_LEADS = 256;
+  private static final long MIXER = 0x9e3779b97f4a7c15L;
   private static final int MAX_LEAD_BYTES = 256;
 
   private final ColumnNames names;
@@ -53,7 +55,7 @@ final class PredictingScanner {
       }
       previous = lead;
     }
-    return tokens.stringsWereAscii() || utf8.isValid(bytes, from, end);
+    return tokens.stringsWereAscii() || Utf8.isValid(bytes, from, end);
   }
 
   private int readValue(byte[] bytes, int from, int end, Lead lead, FieldTexts texts) {
@@ -82,10 +84,10 @@ final class PredictingScanner {
     if (after == DECLINED || after - from > MAX_LEAD_BYTES) {
       return null;
     }
-    int hash = 0;
-    for (int i = from; i < after; i++) {
-      hash = 31 * hash + bytes[i];
-    }
+    int length = after - from;
+    long head = Words.at(bytes, from) << (Byte.SIZE * Math.max(0, Long.BYTES - length));
+    long tail = length > Long.BYTES ? Words.at(bytes, after - Long.BYTES) : 0;
+    int hash = (int) (((31 * head + tail + length) * MIXER) >>> (Long.SIZE - Byte.SIZE));
     // Two slots, so that two names with one hash do not keep evicting each other.
     int slot = Math.floorMod(hash, KNOWN_LEADS);
     for (int way = 0; way < 2; way++) {

@@ -15,6 +15,7 @@ final class Shape {
   private final Lead first;
   private final List<FieldReader> fields;
   private final List<Vector> absent;
+  private final Tokens tokens = new Tokens();
   private final int[] cursors = new int[Events.CAPACITY];
 
   /** Makes a shape of some fields. The columns that it has no field for are {@code absent}. */
@@ -24,8 +25,17 @@ final class Shape {
     this.absent = absent;
   }
 
-  int fieldCount() {
-    return fields.size();
+  /** Returns whether an event has no other fields than these, nor another order. */
+  boolean fits(Events events, int event) {
+    int at = events.starts[event];
+    int end = events.ends[event];
+    for (int i = 0; i < fields.size() && at != Tokens.DECLINED; i++) {
+      Lead lead = fields.get(i).lead;
+      if (lead.standsAt(events.bytes, at, end)) {
+        at = tokens.unspacedValueEnd(events.bytes, at + lead.length, end);
+      }
+    }
+    return Tokens.closes(events.bytes, at, end);
   }
 
   /** Writes a row for each event, from a row on. Those of declined events mean nothing. */

@@ -2,15 +2,20 @@ package io.tidemark.connectors.json;
 
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the {@link Shape} that a source's events have lately had, if they had one. */
+/**
+ * Keeps the {@link Shape}s that a source's events have lately had. Producers may differ in theirs.
+ */
 final class ShapeLearner {
   private static final int MAX_FIELDS = 256;
+  private static final int MAX_SHAPES = 4;
 
   /** Events are judged in rounds of at least this many. */
   private static final int ROUND_EVENTS = 64;
@@ -23,7 +28,10 @@ final class ShapeLearner {
   private final BitSet skipped;
   private final Tokens tokens = new Tokens();
   private final StrictUtf8 utf8 = new StrictUtf8();
-  private @Nullable Shape shape;
+
+  /** The newest first. */
+  private final Deque<Shape> shapes = new ArrayDeque<>();
+
   private int tried;
   private int declined;
   private int pauseEvents;
@@ -39,22 +47,27 @@ final class ShapeLearner {
     this.skipped = skipped;
   }
 
-  /** Returns the shape to try on so many events, or null while none has been worth trying. */
-  @Nullable Shape next(int events) {
-    if (pauseLeft > 0) {
-      pauseLeft -= events;
-      return null;
-    }
+  /** Returns the shape to try on some events, or null if none is worth trying. */
+  @Nullable Shape next(Events events) {
     if (tried >= ROUND_EVENTS) {
       endRound();
     }
-    tried += events;
-    return shape;
+    if (pauseLeft > 0) {
+      pauseLeft -= events.size;
+      return null;
+    }
+    tried += events.size;
+    for (Shape shape : shapes) {
+      if (shapes.size() == 1 || shape.fits(events, 0)) {
+        return shape;
+      }
+    }
+    return null;
   }
 
   /** Takes an event that no shape has read, but that was not rejected. */
   void missed(byte[] bytes, int from, int end) {
-    if (pauseLeft <= 0) {
+    if (tried > 0) {
       declined++;
       model = end - from > model.length ? Arrays.copyOfRange(bytes, from, end) : model;
     }
@@ -63,11 +76,12 @@ final class ShapeLearner {
   /** A shape that keeps failing, as when the order changes with every event, is tried ever less. */
   private void endRound() {
     boolean failed = 2 * declined > tried;
-    if (8 * declined > tried) {
-      Shape other = shapeOf(model);
-      if (failed || shape == null || (other != null && other.fieldCount() > shape.fieldCount())) {
-        shape = other;
+    Shape learned = 8 * declined > tried ? shapeOf(model) : null;
+    if (learned != null) {
+      if (shapes.size() == MAX_SHAPES) {
+        shapes.removeLast();
       }
+      shapes.addFirst(learned);
     }
     pauseLeft = failed ? pauseEvents : 0;
     pauseEvents = failed ? Math.clamp(2L * pauseEvents, ROUND_EVENTS, MAX_PAUSE_EVENTS) : 0;

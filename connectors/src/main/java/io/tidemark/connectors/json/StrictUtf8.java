@@ -11,10 +11,6 @@ final class StrictUtf8 {
   private final CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
   private CharBuffer chars = CharBuffer.allocate(256);
 
-  boolean isValid(byte[] bytes, int from, int end) {
-    return decode(bytes, from, end) != null;
-  }
-
   /** Returns null if the bytes are not UTF-8. The next call overwrites the result. */
   @Nullable CharBuffer decode(byte[] bytes, int from, int end) {
     if (chars.capacity() < end - from) {

@@ -8,8 +8,8 @@ import io.tidemark.types.Vector;
 final class TextReader extends FieldReader {
   private final BytesVector column;
 
-  TextReader(Lead lead, Vector column) {
-    super(lead, SqlType.TEXT, column);
+  TextReader(Lead lead, SqlType type, Vector column) {
+    super(lead, type, column);
     this.column = (BytesVector) column;
   }
 
@@ -21,7 +21,7 @@ final class TextReader extends FieldReader {
       int from = at + lead.length + 1;
       int quote =
           lead.standsAt(bytes, at) ? Tokens.asciiStringEnd(bytes, from - 1) : Tokens.DECLINED;
-      if (quote == Tokens.DECLINED) {
+      if (quote == Tokens.DECLINED || quote - from > sureBytes) {
         cursors[event] = readAny(events, event, at, firstRow + event);
         continue;
       }

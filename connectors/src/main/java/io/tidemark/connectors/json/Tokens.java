@@ -49,6 +49,11 @@ final class Tokens {
     };
   }
 
+  /** Like {@link #valueEnd}, but declines white space before the value. */
+  int unspacedValueEnd(byte[] bytes, int at, int end) {
+    return skipSpace(bytes, at, end) == at ? valueEnd(bytes, at, end, 0) : DECLINED;
+  }
+
   private int membersEnd(byte[] bytes, int from, int end, char closer, int depth) {
     int after = expect(bytes, from, end, closer);
     for (int at = from; after == DECLINED && at != DECLINED; at = expect(bytes, at, end, ',')) {

@@ -28,9 +28,10 @@ class ShapeTest {
           new Column("a_rather_long_name_for_a_time", SqlType.TIMESTAMPTZ),
           new Column("local", SqlType.TIMESTAMP),
           new Column("ok", SqlType.BOOLEAN),
+          new Column("code", new SqlType(SqlType.Kind.VARCHAR, 15, SqlType.ANY, null)),
           new Column("unread", SqlType.TEXT));
   private static final List<SqlType> TYPES = COLUMNS.stream().map(Column::type).toList();
-  private static final BitSet WANTED = BitSet.valueOf(new long[] {0xFF});
+  private static final BitSet WANTED = BitSet.valueOf(new long[] {0x1FF});
   private static final List<String> ODD_VALUES =
       List.of(
           "null",
@@ -113,13 +114,17 @@ class ShapeTest {
             new BitSet());
     byte[] full = bytes("{'id': 1, 'name': '\\u00e9', 'n': 2}");
     byte[] partial = bytes("{'id': 1, 'n': 2}");
-    assertThat(learner.next(Events.CAPACITY)).isNull();
+    Events first = new Events().in(full);
+    while (!first.isFull()) {
+      var _ = first.add(0, full.length);
+    }
+    assertThat(learner.next(first)).isNull();
     for (int event = 0; event < Events.CAPACITY; event++) {
       byte[] missed = event % 2 == 0 ? full : partial;
       learner.missed(missed, 0, missed.length);
     }
 
-    Shape shape = learner.next(1);
+    Shape shape = learner.next(first);
     int row = 0;
     for (byte[] event : List.of(full, partial, bytes("{'n': 2, 'id': 1}"))) {
       Events events = new Events().in(event);
@@ -145,7 +150,7 @@ class ShapeTest {
       case "n" -> Integer.toString(random.nextInt() >>> (1 + random.nextInt(31)));
       case "price", "ratio" -> random.nextInt(10_000) + pick("", ".5", ".07", ".00", ".12345678");
       case "ok" -> pick("true", "false");
-      case "name", "unread", "other" ->
+      case "name", "code", "unread", "other" ->
           "'" + "abcdefghijklmnopqrst".substring(random.nextInt(21)) + "'";
       default ->
           "'2027-01-04T22:0%d:%02d%s%s'"

@@ -37,8 +37,14 @@ final class DateTimeText {
 
   private DateTimeText() {}
 
-  static long parseDate(String text) {
-    return Timestamps.date(read(SqlType.DATE, text).day());
+  static long parseDate(byte[] utf8, int from, int to) {
+    long day =
+        to - from == IsoTimestamps.DATE_BYTES
+            ? IsoTimestamps.day(utf8, from)
+            : IsoTimestamps.OTHER_FORM;
+    return day != IsoTimestamps.OTHER_FORM
+        ? day
+        : Timestamps.date(read(SqlType.DATE, TextFormat.string(utf8, from, to)).day());
   }
 
   static long parseTimestamp(SqlType type, byte[] utf8, int from, int to) {

@@ -14,6 +14,8 @@ public final class IsoTimestamps {
 
   static final int MAX_OFFSET_HOURS = 15;
 
+  static final int DATE_BYTES = "2030-01-31".length();
+
   private static final int SECONDS_END = "2030-01-31T12:00:00".length();
   private static final int MAX_FRACTION_DIGITS = 9;
   private static final int DAYS_FROM_MARCH_OF_YEAR_0_TO_1970 = 719_468;
@@ -25,25 +27,17 @@ public final class IsoTimestamps {
 
   public static long parse(byte[] text, int from, int to, boolean appliesOffset) {
     if (to - from < SECONDS_END
-        || text[from + 4] != '-'
-        || text[from + 7] != '-'
         || (text[from + 10] != 'T' && text[from + 10] != ' ')
         || text[from + 13] != ':'
         || text[from + 16] != ':') {
       return OTHER_FORM;
     }
-    int year = twoDigits(text, from, 99) * 100 + twoDigits(text, from + 2, 99);
-    int month = twoDigits(text, from + 5, 12);
-    int day = twoDigits(text, from + 8, 31);
+    long day = day(text, from);
     int seconds =
         twoDigits(text, from + 11, 23) * 3600
             + twoDigits(text, from + 14, 59) * 60
             + twoDigits(text, from + 17, 59);
-    if (year < 1
-        || month < 1
-        || day < 1
-        || seconds < 0
-        || (day > 28 && day > Month.of(month).length(Year.isLeap(year)))) {
+    if (day == OTHER_FORM || seconds < 0) {
       return OTHER_FORM;
     }
     int at = from + SECONDS_END;
@@ -69,9 +63,22 @@ public final class IsoTimestamps {
     if (appliesOffset && offsetMinutes > 0) {
       seconds += text[at] == '-' ? 60 * offsetMinutes : -60 * offsetMinutes;
     }
-    return epochDay(year, month, day) * Timestamps.MICROS_PER_DAY
-        + seconds * Timestamps.MICROS_PER_SECOND
-        + micros;
+    return day * Timestamps.MICROS_PER_DAY + seconds * Timestamps.MICROS_PER_SECOND + micros;
+  }
+
+  /** Returns the day since 1970 that some {@link #DATE_BYTES} name. */
+  static long day(byte[] text, int from) {
+    int year = twoDigits(text, from, 99) * 100 + twoDigits(text, from + 2, 99);
+    int month = twoDigits(text, from + 5, 12);
+    int day = twoDigits(text, from + 8, 31);
+    return text[from + 4] != '-'
+            || text[from + 7] != '-'
+            || year < 1
+            || month < 1
+            || day < 1
+            || (day > 28 && day > Month.of(month).length(Year.isLeap(year)))
+        ? OTHER_FORM
+        : epochDay(year, month, day);
   }
 
   /** Returns the size of the zone's offset, or a negative number. */

@@ -1,5 +1,7 @@
 package io.tidemark.types.text;
 
+import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
+import ch.randelshofer.fastdoubleparser.JavaFloatParser;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
@@ -111,7 +113,32 @@ final class NumberText {
     }
   }
 
-  static double parseFloat(SqlType type, String text) {
+  static double parseFloat(SqlType type, byte[] utf8, int from, int to) {
+    // The library also reads Java's spellings, which have other characters than these.
+    boolean plain = true;
+    boolean zero = true;
+    for (int i = from; i < to; i++) {
+      int digit = utf8[i] - '0';
+      plain &= (digit >= 0 && digit <= 9) || ".-+eE".indexOf(utf8[i]) >= 0;
+      zero &= digit <= 0;
+    }
+    try {
+      double value =
+          !plain
+              ? Double.NaN
+              : type.kind() == SqlType.Kind.REAL
+                  ? JavaFloatParser.parseFloat(utf8, from, to - from)
+                  : JavaDoubleParser.parseDouble(utf8, from, to - from);
+      if (Double.isFinite(value) && (value != 0 || zero)) {
+        return value;
+      }
+    } catch (NumberFormatException _) {
+      // What follows words the error.
+    }
+    return parseFloat(type, TextFormat.string(utf8, from, to));
+  }
+
+  private static double parseFloat(SqlType type, String text) {
     String number = text.trim();
     if (!NUMBER.matcher(number).matches()) {
       if (!NOT_FINITE.matcher(number).matches()) {

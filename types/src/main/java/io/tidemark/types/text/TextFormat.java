@@ -13,6 +13,7 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -22,11 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes values of every type as PostgreSQL does, in the time zone UTC. */
 public final class TextFormat {
+  private static final byte[][] USUAL_BOOLEANS = {
+    "true".getBytes(StandardCharsets.UTF_8), "false".getBytes(StandardCharsets.UTF_8)
+  };
+
   private TextFormat() {}
 
   /**
    * Appends one value, rounded to the type's scale and checked against its precision or length.
-   * Integers, numerics of up to 18 digits and ISO 8601 timestamps allocate nothing.
+   * Numbers of up to 18 digits and ISO 8601 dates and timestamps allocate nothing.
    *
    * @throws SqlException if the text is no such value. Nothing is appended then.
    */
@@ -42,10 +47,10 @@ public final class TextFormat {
           ((LongVector) into).add(DateTimeText.parseTimestamp(type, utf8, offset, end));
       case UUID -> BinaryText.parseUuid(utf8, offset, end, (BytesVector) into);
       case BYTEA -> BinaryText.parseBytea(utf8, offset, end, (BytesVector) into);
-      case BOOLEAN -> ((LongVector) into).add(parseBoolean(string(utf8, offset, end)) ? 1 : 0);
+      case BOOLEAN -> ((LongVector) into).add(parseBoolean(utf8, offset, end) ? 1 : 0);
       case REAL, DOUBLE ->
-          ((DoubleVector) into).add(NumberText.parseFloat(type, string(utf8, offset, end)));
-      case DATE -> ((LongVector) into).add(DateTimeText.parseDate(string(utf8, offset, end)));
+          ((DoubleVector) into).add(NumberText.parseFloat(type, utf8, offset, end));
+      case DATE -> ((LongVector) into).add(DateTimeText.parseDate(utf8, offset, end));
       case INTERVAL -> ((ObjectVector) into).add(IntervalText.parse(string(utf8, offset, end)));
       case ARRAY ->
           ((ObjectVector) into)
@@ -109,7 +114,13 @@ public final class TextFormat {
         .collect(Collectors.joining(", ", "(", ")"));
   }
 
-  private static boolean parseBoolean(String text) {
+  private static boolean parseBoolean(byte[] utf8, int from, int to) {
+    // One test for both usual spellings, since a branch between them would be hard to predict.
+    byte[] usual = USUAL_BOOLEANS[(to - from) & 1];
+    if (Arrays.equals(usual, 0, usual.length, utf8, from, to)) {
+      return (usual.length & 1) == 0;
+    }
+    String text = string(utf8, from, to);
     return switch (text.trim().toLowerCase(Locale.ROOT)) {
       case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> true;
       case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> false;

@@ -3,12 +3,12 @@ package io.tidemark.types.text;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 
 /** Counts and checks characters in UTF-8 without decoding them. */
 public final class Utf8 {
+  /** By a character's length in bytes: the least code point that needs so many. */
+  private static final int[] LEAST_POINTS = {0, 0, 0x80, 0x800, 0x10000};
+
   private Utf8() {}
 
   /** Returns the position after this many characters, or {@code to} if there are fewer. */
@@ -24,11 +24,9 @@ public final class Utf8 {
 
   /** Returns how many bytes of valid text the type keeps: only spaces may exceed its length. */
   static int checkedLength(SqlType type, byte[] utf8, int from, int to) {
-    for (int i = from; i < to; i++) {
-      if (utf8[i] <= 0) {
-        validate(utf8, i, to);
-        break;
-      }
+    if (!isValid(utf8, from, to)) {
+      throw new SqlException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
     }
     if (type.precision() == SqlType.ANY) {
       return to - from;
@@ -44,21 +42,31 @@ public final class Utf8 {
     return end - from;
   }
 
-  private static void validate(byte[] utf8, int from, int to) {
-    boolean valid;
-    try {
-      valid =
-          StandardCharsets.UTF_8
-              .newDecoder()
-              .decode(ByteBuffer.wrap(utf8, from, to - from))
-              .chars()
-              .allMatch(c -> c != 0);
-    } catch (CharacterCodingException malformed) {
-      valid = false;
+  /** Returns whether bytes are UTF-8 with no NUL. */
+  public static boolean isValid(byte[] utf8, int from, int to) {
+    int at = from;
+    while (at < to) {
+      if (utf8[at] > 0) {
+        at++;
+        continue;
+      }
+      int length = Integer.numberOfLeadingZeros(~utf8[at] << 24);
+      if (length < 2 || length > 4 || length > to - at) {
+        return false;
+      }
+      int point = utf8[at++] & (0x7f >> length);
+      for (int left = length - 1; left > 0; left--) {
+        if ((utf8[at] & 0xc0) != 0x80) {
+          return false;
+        }
+        point = point << 6 | (utf8[at++] & 0x3f);
+      }
+      if (point < LEAST_POINTS[length]
+          || point > Character.MAX_CODE_POINT
+          || (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE)) {
+        return false;
+      }
     }
-    if (!valid) {
-      throw new SqlException(
-          SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
-    }
+    return true;
   }
 }

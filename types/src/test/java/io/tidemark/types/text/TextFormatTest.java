@@ -14,6 +14,7 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Random;
@@ -101,5 +102,19 @@ class TextFormatTest {
                 .state())
         .isEqualTo(state);
     assertThat(into.size).isZero();
+  }
+
+  @Test
+  void textIsValidExactlyIfTheJdkDecodesIt() {
+    byte[] edges = HexFormat.of().parseHex("417f808f909fa0bfc0c1c2dfe0e1edeff0f4f5f8ff");
+    Random random = new Random(1);
+    for (int round = 0; round < 200_000; round++) {
+      byte[] text = new byte[1 + random.nextInt(4)];
+      for (int i = 0; i < text.length; i++) {
+        text[i] = edges[random.nextInt(edges.length)];
+      }
+      byte[] again = new String(text, StandardCharsets.UTF_8).getBytes(StandardCharsets.UTF_8);
+      assertThat(Utf8.isValid(text, 0, text.length)).isEqualTo(Arrays.equals(text, again));
+    }
   }
 }
