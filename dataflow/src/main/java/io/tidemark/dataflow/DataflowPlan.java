@@ -23,7 +23,7 @@ public final class DataflowPlan {
   DataflowPlan(Catalog catalog, int shardCount, MemoryLimits limits) {
     this.limits = limits;
     this.catalog = catalog;
-    this.schedule = new Schedule(catalog);
+    this.schedule = new Schedule(catalog, shardCount);
     this.shardCount = shardCount;
   }
 

@@ -12,22 +12,29 @@ import org.jspecify.annotations.Nullable;
 /** Finds the shards of keys, by the hash of their first columns. It belongs to one thread. */
 public final class Partitioner {
   private final int shardCount;
+  private final int stride;
   private final @Nullable KeyCodec prefix;
 
   private int[] shards = {};
 
-  private Partitioner(int shardCount, @Nullable KeyCodec prefix) {
+  private Partitioner(int shardCount, int stride, @Nullable KeyCodec prefix) {
     this.shardCount = shardCount;
+    this.stride = stride;
     this.prefix = prefix;
   }
 
   public static Partitioner byWholeKey(int shardCount) {
-    return new Partitioner(shardCount, null);
+    return new Partitioner(shardCount, 1, null);
+  }
+
+  /** Places whole keys in only a few of the shards, evenly spaced. */
+  public static Partitioner overFew(int few, int shardCount) {
+    return new Partitioner(few, shardCount / few, null);
   }
 
   /** Places keys by their leading columns, which have these types. */
   public static Partitioner byPrefix(List<SqlType> types, int shardCount) {
-    return new Partitioner(shardCount, KeyCodec.of(types));
+    return new Partitioner(shardCount, 1, KeyCodec.of(types));
   }
 
   /** Places keys of these types by their first {@code length} columns. */
@@ -49,7 +56,7 @@ public final class Partitioner {
       long hash = Hashing.hash(keys.data, keys.starts[row], lengths[row]);
       // The high bits, because hash tables within a shard go by the low ones.
       int shard = (int) (((hash >>> Integer.SIZE) * shardCount) >>> Integer.SIZE);
-      shards[row] = lengths[row] == 0 ? Dataflow.SINGLETON_SHARD : shard;
+      shards[row] = lengths[row] == 0 ? Dataflow.SINGLETON_SHARD : shard * stride;
     }
     return shards;
   }

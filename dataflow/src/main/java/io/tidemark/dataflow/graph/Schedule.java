@@ -59,8 +59,8 @@ public final class Schedule {
   private final NavigableMap<Integer, List<Task>> tasksByStage;
   private int channelCount;
 
-  public Schedule(Catalog catalog) {
-    ViewGraphs graphs = new ViewGraphs(catalog);
+  public Schedule(Catalog catalog, int shardCount) {
+    ViewGraphs graphs = new ViewGraphs(catalog, shardCount);
     catalog.relations().flatMap(graphs::maintaining).forEach(this::add);
     tasks.forEach(this::addRoutes);
     tasksByStage =

@@ -29,6 +29,10 @@ import java.util.stream.Stream;
  * choice made here shapes the view's tables, and so is part of the stored format.
  */
 final class ViewCompiler {
+  /** The candidates of more shards than this are too many for one shard to rank. */
+  private static final int MAX_UNFUNNELLED_SHARDS = 512;
+
+  private final int shardCount;
   private final Relation.View view;
   private final ViewGraphs others;
   private final List<Node> nodes = new ArrayList<>();
@@ -38,7 +42,8 @@ final class ViewCompiler {
 
   private int nextPart = ViewGraph.FIRST_OPERATOR_PART;
 
-  ViewCompiler(Relation.View view, ViewGraphs others) {
+  ViewCompiler(Relation.View view, ViewGraphs others, int shardCount) {
+    this.shardCount = shardCount;
     this.view = view;
     this.others = others;
   }
@@ -322,7 +327,13 @@ final class ViewCompiler {
       return rows;
     }
     Traits traits = new Traits(new Placement.Scattered(), input.traits().uniqueKey(), true);
-    return List.of(add(new Node.Sifting(input, topN, newTable(false)), input.types(), traits));
+    List<Edge> sifted =
+        List.of(add(new Node.Sifting(input, topN, newTable(false)), input.types(), traits));
+    if (shardCount <= MAX_UNFUNNELLED_SHARDS) {
+      return sifted;
+    }
+    Input funnelled = new Input(sifted, new Placement.Funnelled((int) Math.sqrt(shardCount)));
+    return List.of(add(new Node.Sifting(funnelled, topN, newTable(false)), input.types(), traits));
   }
 
   private boolean isStored(Edge.Origin origin) {

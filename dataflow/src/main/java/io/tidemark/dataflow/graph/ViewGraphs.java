@@ -17,9 +17,16 @@ import java.util.stream.Stream;
 /** Compiles the views of one catalog, each once. */
 public final class ViewGraphs {
   private final Catalog catalog;
+  private final int shardCount;
   private final Map<RelationId, ViewGraph> compiled = new HashMap<>();
 
+  /** Compiles for any number of shards, which is enough to learn what views store. */
   public ViewGraphs(Catalog catalog) {
+    this(catalog, 1);
+  }
+
+  ViewGraphs(Catalog catalog, int shardCount) {
+    this.shardCount = shardCount;
     this.catalog = catalog;
   }
 
@@ -31,7 +38,7 @@ public final class ViewGraphs {
   public ViewGraph of(Relation.View view) {
     ViewGraph graph = compiled.get(view.id());
     if (graph == null) {
-      graph = new ViewCompiler(view, this).compile();
+      graph = new ViewCompiler(view, this, shardCount).compile();
       compiled.put(view.id(), graph);
     }
     return graph;

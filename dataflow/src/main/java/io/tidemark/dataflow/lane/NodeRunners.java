@@ -15,6 +15,7 @@ import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.dataflow.topn.AppendedTopN;
 import io.tidemark.dataflow.topn.CandidateFilter;
+import io.tidemark.dataflow.topn.CandidateFunnel;
 import io.tidemark.dataflow.topn.CandidateMerge;
 import io.tidemark.dataflow.topn.TopNOperator;
 import io.tidemark.types.RelationId;
@@ -30,6 +31,8 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut) {
       case Node.Expiring node -> new ExpiringRunner(node);
       case Node.Storing node -> new StoringRunner(node);
       case Node.Joining node -> join(task.view(), node);
+      case Node.Sifting node when node.input().placement() instanceof Placement.Funnelled ->
+          new OperatorRunner(node, new CandidateFunnel(node.topN(), node.table()));
       case Node.Sifting node ->
           new OperatorRunner(
               node, new CandidateFilter(node.topN(), node.table(), rescan(task, node)));

@@ -200,6 +200,9 @@ final class Wiring {
       int length = input.placement().shardColumns().size();
       return Partitioner.of(grouping.spec().keyTypes(), length, shardCount);
     }
+    if (input.placement() instanceof Placement.Funnelled(int shards)) {
+      return Partitioner.overFew(shards, shardCount);
+    }
     return input.placement() instanceof Placement.Scattered
         ? Partitioner.byWholeKey(shardCount)
         : byShardColumns(input, shardCount);

@@ -18,8 +18,7 @@ import java.util.function.Consumer;
  * through one more filter, and only the rows that pass it are sorted.
  */
 public final class CandidateMerge implements Operator {
-  private final ChangeLog log;
-  private final CandidateFilter filter;
+  private final CandidateFunnel funnel;
   private final TopNOperator ranking;
   private final RowCodec outputCodec;
   private final Vector[] outputColumns;
@@ -28,8 +27,7 @@ public final class CandidateMerge implements Operator {
 
   /** Creates an operator whose state is this table, which needs no order. */
   public CandidateMerge(Rel.TopN topN, TableId table) {
-    log = new ChangeLog(topN.input().types(), table);
-    filter = new CandidateFilter(topN, table, log::scan);
+    funnel = new CandidateFunnel(topN, table);
     ranking = new TopNOperator(topN, new TableId(table.relation(), table.part(), true));
     outputCodec = RowCodec.of(topN.types());
     outputColumns = Batch.vectorsOf(topN.types());
@@ -42,8 +40,7 @@ public final class CandidateMerge implements Operator {
     }
     difference.clear();
     tallyLeaders(state, -1);
-    log.append(inputs.getFirst(), state);
-    filter.process(inputs, state, _ -> {});
+    funnel.process(inputs, state, _ -> {});
     tallyLeaders(state, 1);
     difference.emit(Tally.Decoder.of(outputCodec, outputColumns), output);
   }
@@ -51,7 +48,7 @@ public final class CandidateMerge implements Operator {
   /** Ranks the stored candidates from scratch, in a table that is then thrown away. */
   private void tallyLeaders(ShardWriter state, int sign) {
     ranking.process(
-        List.of(filter.stored(state)),
+        List.of(funnel.stored(state)),
         new HeapShard(),
         leaders -> {
           encoded.clear();

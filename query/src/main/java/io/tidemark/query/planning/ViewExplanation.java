@@ -21,7 +21,7 @@ public final class ViewExplanation {
   public static List<String> of(Relation.View view, Catalog catalog) {
     Catalog with = catalog.adding(view);
     RelationId id = with.userRelations().getLast().id();
-    Schedule schedule = new Schedule(with);
+    Schedule schedule = new Schedule(with, 1);
     List<String> lines = new ArrayList<>();
     for (Schedule.Task task : schedule.tasks()) {
       if (task.view().equals(id)) {
@@ -59,6 +59,7 @@ public final class ViewExplanation {
           case Placement.ByColumns(List<Integer> columns) ->
               columns.isEmpty() ? "sent to one shard" : "exchanged by key";
           case Placement.Scattered _, Placement.Unmoved _ -> "spread over all shards";
+          case Placement.Funnelled _ -> "spread over a few shards";
         };
     return route.task().node() instanceof Node.Grouping ? "combined and " + how : how;
   }
