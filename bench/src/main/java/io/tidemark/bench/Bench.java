@@ -8,7 +8,6 @@ import io.tidemark.bench.flink.FlinkCommand;
 import io.tidemark.bench.largestate.LargeStateCommand;
 import io.tidemark.bench.marrowgate.MarrowgateCommand;
 import io.tidemark.bench.nexmark.NexmarkCommand;
-import io.tidemark.bench.overload.CrowdCommand;
 import io.tidemark.bench.overload.OverloadCommand;
 import io.tidemark.bench.queries.QueriesCommand;
 import io.tidemark.bench.reading.SourcesCommand;
@@ -26,7 +25,6 @@ import picocli.CommandLine.Command;
       FailoverCommand.class,
       ElasticCommand.class,
       OverloadCommand.class,
-      CrowdCommand.class,
       LargeStateCommand.class,
       QueriesCommand.class,
       BackofficeCommand.class,

@@ -77,6 +77,10 @@ public final class MainJob {
     return load.generator;
   }
 
+  public boolean isBeside() {
+    return load.beside;
+  }
+
   public long rate() {
     return load.rate;
   }

@@ -12,6 +12,7 @@ import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.connectors.marketplace.Marketplace;
 import io.tidemark.connectors.marketplace.Schedule;
 import io.tidemark.testkit.LocalCluster;
+import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -20,7 +21,9 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the troubles once the job has settled, and keeps a timeline of the run. */
@@ -30,7 +33,9 @@ final class Monitor implements Scenario {
   private final List<Trouble> troubles;
   private final Duration calm;
   private final Meter meter = new Meter();
-  private final Answers answers = new Answers();
+  private final Recorder answered = new Recorder(2);
+  private final LongAdder refused = new LongAdder();
+  private final LongAdder failed = new LongAdder();
   private final List<Point> points = new CopyOnWriteArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
   private final Queue<Exception> failures = new ConcurrentLinkedQueue<>();
@@ -44,6 +49,10 @@ final class Monitor implements Scenario {
   Monitor(List<Trouble> troubles, Duration calm) {
     this.troubles = troubles;
     this.calm = calm;
+  }
+
+  static boolean isRefusal(String error) {
+    return error.startsWith(SqlState.INSUFFICIENT_RESOURCES.code());
   }
 
   Timeline timeline() {
@@ -123,20 +132,23 @@ final class Monitor implements Scenario {
 
   @Override
   public void queryEnded(Gateway gateway, long latencyNanos, @Nullable String error) {
-    answers.ended(gateway, latencyNanos, error);
+    if (error == null) {
+      answered.recordValue(Math.max(0, latencyNanos / 1000));
+    } else {
+      (isRefusal(error) ? refused : failed).increment();
+    }
   }
 
   @Override
   public void secondPassed(int second, Schedule schedule, List<Sighting> sightings) {
     StorageWatcher.Stored stored = requireNonNull(storage).latest();
-    Answers.Tally tally = answers.take();
     points.add(
         new Point(
             meter.take(System.currentTimeMillis(), schedule, sightings),
             sightings.isEmpty() ? 0 : sightings.getLast().offsets().events(),
-            tally.answered(),
-            tally.refused(),
-            tally.failed(),
+            answered.getIntervalHistogram(),
+            refused.sumThenReset(),
+            failed.sumThenReset(),
             pids().stream()
                 .mapToLong(pid -> Usage.of(List.of(pid), List.of()).memoryBytes())
                 .max()

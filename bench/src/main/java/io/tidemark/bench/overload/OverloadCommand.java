@@ -34,7 +34,7 @@ public final class OverloadCommand implements Callable<Integer> {
   private static final int AFTERMATH_SECONDS = 60;
   private static final int FLOOD_SECONDS = 300;
   private static final int MANY_KEYS = 50_000;
-  static final int TARGET_MISSED = 3;
+  private static final int TARGET_MISSED = 3;
   private static final long REGULAR_COMMIT_MILLIS = 1000;
   private static final long TROUBLED_COMMIT_MILLIS = 5000;
 
@@ -65,12 +65,6 @@ public final class OverloadCommand implements Callable<Integer> {
       description =
           "all-at-once: a shell command that slows the disk of process $NODE_PID until it gets SIGTERM. Default: no disk is slow.")
   private @Nullable String slowDisk;
-
-  @Option(
-      names = "--crowd",
-      description =
-          "spike, all-at-once: leaves the additional queries to `bench crowd` on other machines.")
-  private boolean crowd;
 
   @Option(
       names = "--best",
@@ -181,7 +175,7 @@ public final class OverloadCommand implements Callable<Integer> {
   }
 
   private Script spike() {
-    Spike spike = new Spike(crowd);
+    Spike spike = new Spike(job.isBeside());
     return new Script(
         Spike.LENGTH.toSeconds() + AFTERMATH_SECONDS,
         (timeline, start) -> spike.judge(timeline.between(start, start + Spike.LENGTH.toMillis())),
@@ -189,7 +183,8 @@ public final class OverloadCommand implements Callable<Integer> {
   }
 
   private Script allAtOnce() {
-    List<Trouble> troubles = new ArrayList<>(List.of(new Spike(crowd), hotItems(MANY_KEYS)));
+    List<Trouble> troubles =
+        new ArrayList<>(List.of(new Spike(job.isBeside()), hotItems(MANY_KEYS)));
     if (slowDisk != null) {
       troubles.add(new Slowdown(slowDisk));
     }

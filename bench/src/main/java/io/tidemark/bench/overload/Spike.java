@@ -6,6 +6,7 @@ import io.tidemark.bench.load.QueryLoad;
 import io.tidemark.bench.marrowgate.Scenario;
 import io.tidemark.bench.watch.Auditor;
 import io.tidemark.bench.wire.Gateway;
+import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -17,22 +18,22 @@ import org.jspecify.annotations.Nullable;
 /** Ten times the queries for a minute, from as many connections again, with twenty full scans. */
 final class Spike implements Trouble {
   static final Duration LENGTH = Duration.ofMinutes(1);
-  static final long P99_MILLIS = 50;
 
   private static final int FACTOR = 10;
   private static final int SCANS = 20;
   private static final Duration BETWEEN_SCANS = Duration.ofSeconds(1);
   private static final Duration SCAN_PATIENCE = Duration.ofMinutes(5);
+  private static final long P99_MILLIS = 50;
 
   private final Queue<Auditor.Audit> audits = new ConcurrentLinkedQueue<>();
   private final Queue<String> scanFailures = new ConcurrentLinkedQueue<>();
-  private final boolean crowd;
+  private final int scans;
   private @Nullable QueryLoad load;
   private long normalRate;
 
-  /** With {@code crowd}, other machines send the additional queries. */
-  Spike(boolean crowd) {
-    this.crowd = crowd;
+  /** A run that sends queries beside another leaves the scans to that one. */
+  Spike(boolean beside) {
+    scans = beside ? 0 : SCANS;
   }
 
   @Override
@@ -43,9 +44,9 @@ final class Spike implements Trouble {
         new QueryLoad(
             job.marketplace(),
             job.gateways(),
-            crowd ? 0 : (FACTOR - 1) * normalRate,
-            crowd ? 1 : job.connections(),
-            job.marketplace().schedule().startMillis(),
+            (FACTOR - 1) * normalRate,
+            job.connections(),
+            new SecureRandom().nextLong(),
             stage.queries());
   }
 
@@ -54,12 +55,12 @@ final class Spike implements Trouble {
     List<Gateway> gateways = stage.job().gateways();
     try (QueryLoad queries = requireNonNull(load)) {
       queries.start(Duration.ZERO, LENGTH);
-      for (int i = 0; i < SCANS; i++) {
+      for (int i = 0; i < scans; i++) {
         Gateway gateway = gateways.get(i % gateways.size());
         Thread.ofPlatform().daemon().start(() -> scan(gateway));
         Thread.sleep(BETWEEN_SCANS);
       }
-      Thread.sleep(LENGTH.minus(BETWEEN_SCANS.multipliedBy(SCANS)));
+      Thread.sleep(LENGTH.minus(BETWEEN_SCANS.multipliedBy(scans)));
       queries.finish();
     }
   }
@@ -71,7 +72,7 @@ final class Spike implements Trouble {
 
   List<Target> judge(Timeline during) {
     long slowestScan = audits.stream().mapToLong(audit -> audit.took().toSeconds()).max().orElse(0);
-    long refusedScans = scanFailures.stream().filter(Answers::isRefusal).count();
+    long refusedScans = scanFailures.stream().filter(Monitor::isRefusal).count();
     return List.of(
         during.staysFresh(),
         Target.atMost("p99 of answered queries", during.answeredP99Millis(), P99_MILLIS, "ms"),
@@ -80,7 +81,7 @@ final class Spike implements Trouble {
         Target.atMost("errors other than 53000", during.mean(Point::failed), 0, "a second"),
         new Target(
             "scans are answered or refused",
-            audits.size() + refusedScans == SCANS,
+            audits.size() + refusedScans == scans,
             "%d answered, the slowest in %d s; failures: %s"
                 .formatted(audits.size(), slowestScan, scanFailures)));
   }
