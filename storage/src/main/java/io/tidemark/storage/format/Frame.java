@@ -78,17 +78,6 @@ public enum Frame {
     return (int) Words.read(data, start);
   }
 
-  /** Checks the whole frames at the start of some bytes, and returns where they end. */
-  public static int checkWholeFrames(byte[] data, int size) {
-    int at = 0;
-    for (; size - at >= HEADER_BYTES && length(data, at) <= size - at; at += length(data, at)) {
-      if (!isSound(data, at, at + length(data, at))) {
-        throw new StorageFailure("a frame fails its checksum", null);
-      }
-    }
-    return at;
-  }
-
   private static boolean isSound(byte[] data, int start, int end) {
     return end - start >= HEADER_BYTES && Words.read(data, start) == prefix(data, start, end);
   }

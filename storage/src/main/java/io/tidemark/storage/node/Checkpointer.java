@@ -1,6 +1,5 @@
 package io.tidemark.storage.node;
 
-import java.util.function.BiConsumer;
 import io.tidemark.runtime.Disk;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.StorageFailure;
@@ -27,11 +26,6 @@ final class Checkpointer {
   private final AtomicLong writtenBytes = new AtomicLong();
   private final List<Unsaved> unsaved = new ArrayList<>();
 
-  volatile BiConsumer<Copy, Stack> onWritten = (_, _) -> {};
-
-  /** Set if another store writes the segments. */
-  volatile boolean follows;
-
   Checkpointer(NodeFiles files) {
     this.files = files;
   }
@@ -57,7 +51,6 @@ final class Checkpointer {
         Copy.Logged tail = copy.tail();
         Stack stack = install(copy, checkpoint, created);
         copy.neededFrom = tail.position();
-        onWritten.accept(copy, stack);
         saveLater(copy, stack);
       } catch (EpochGone _) {
         created.forEach(id -> files.folder.delete(FileKind.SEGMENT.fileName(id)));
@@ -66,15 +59,6 @@ final class Checkpointer {
       } finally {
         copy.state.thaw();
       }
-    });
-  }
-
-  /** Gives a resident copy a segment that another store wrote. */
-  void adopt(Copy copy, Consumer<Disk.File> contents) {
-    files.attempt(() -> {
-      Segment segment = create(contents, new ArrayList<>());
-      copy.neededFrom = copy.positionAfter(segment.directory.horizon().epoch());
-      saveLater(copy, copy.state.spiller.adopt(segment));
     });
   }
 

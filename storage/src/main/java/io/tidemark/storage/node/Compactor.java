@@ -80,9 +80,6 @@ final class Compactor {
     limitLogFiles(allowance);
     long step = Math.max(1, allowance / Math.max(1, all.size()));
     pacedUpTo = Math.max(pacedUpTo, logged - allowance);
-    if (checkpointer.follows) {
-      return;
-    }
     int written = 0;
     for (Copy copy : oldestFirst(all)) {
       boolean isItsTurn = logged - pacedUpTo >= step;

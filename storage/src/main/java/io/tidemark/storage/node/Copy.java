@@ -1,8 +1,5 @@
 package io.tidemark.storage.node;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.Retention;
@@ -48,7 +45,6 @@ final class Copy {
 
   private final NodeFiles files;
   private @Nullable Retention awaited;
-  private final NavigableMap<Long, Long> positions = new TreeMap<>();
   private long changes;
   private long changesAtLastVisit = -1;
 
@@ -163,12 +159,6 @@ final class Copy {
         recent.size() > 1 ? recent.get(1).logPosition : Math.min(replayedUpTo, files.log.end()));
   }
 
-  /** Returns where the log holds the deltas after a recent epoch. */
-  synchronized long positionAfter(long epoch) {
-    Map.Entry<Long, Long> next = positions.higherEntry(epoch);
-    return next == null ? files.log.end() : next.getValue();
-  }
-
   /** Tells whether there are deltas after the horizon, and all were logged before the position. */
   synchronized boolean isStuckBefore(long position) {
     return state.recentEpochs().size() > 1 && state.head().logPosition < position;
@@ -224,8 +214,6 @@ final class Copy {
                 head.stamp(),
                 state.horizon(),
                 delta));
-    positions.put(head.stamp().epoch(), head.logPosition);
- positions.headMap(head.stamp().epoch() - 1000).clear();
   }
 
   /** A copy that always trails the latest commit goes by an earlier one, once it reaches that. */

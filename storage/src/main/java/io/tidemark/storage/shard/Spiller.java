@@ -80,16 +80,6 @@ public final class Spiller {
     }
   }
 
-  /** Takes over a whole segment for a resident shard, and returns the stack for the caller to hold. */
-  public Stack adopt(Segment segment) {
-    synchronized (tables) {
-      Stack old = tables.stack;
-      tables.excludingReaders(() -> tables.stack = new Stack(List.of(segment)));
-      old.release();
-      return tables.stack.retain();
-    }
-  }
-
   /** Evicts clean rows until about this much memory is left, if the shard has spilled. */
   public void evict(long keptBytes) {
     synchronized (tables) {

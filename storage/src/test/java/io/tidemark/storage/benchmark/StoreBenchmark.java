@@ -1,7 +1,5 @@
 package io.tidemark.storage.benchmark;
 
-import io.tidemark.storage.node.SharedCompaction;
-import java.io.IOException;
 import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.KeyRange;
@@ -54,26 +52,19 @@ public final class StoreBenchmark {
     IntStream.range(0, Traffic.SHARDS).forEach(replica::create);
   }
 
-  public static void main(String[] args) throws IOException {
- Stamp head;
+  public static void main(String[] args) {
     try (SystemPlatform one = TestNode.realPlatform(Path.of(args[0]), "leader");
         SystemPlatform other = TestNode.realPlatform(Path.of(args[0]), "replica")) {
       try (Store leader = Stores.open(one, BUDGET_BYTES);
           Store replica = Stores.open(other, BUDGET_BYTES)) {
         StoreBenchmark benchmark = new StoreBenchmark(leader, replica);
-        SharedCompaction shared = Boolean.getBoolean("shared") ? new SharedCompaction(leader, Path.of(args[0], "leader", "shards"), replica) : null;
         benchmark.fill();
-        long sent = shared == null ? 0 : shared.sentBytes();
         benchmark.measureWrites(Integer.parseInt(args[1]), args.length > 2);
-        System.out.printf("segments sent: %d MB%n", shared == null ? 0 : (shared.sentBytes() - sent) >> 20);
-        head = benchmark.head;
         benchmark.measureReads();
         benchmark.measureReads();
       }
       long start = System.nanoTime();
-      try (Store restarted = Stores.open(other, BUDGET_BYTES)) {
-        System.out.printf("restarted at the head: %s, %s%n", restarted.shards().stream().allMatch(shard -> restarted.shard(shard).head().equals(head)), restarted.usage());
-      }
+      Stores.open(other, BUDGET_BYTES).close();
       System.out.printf("restart: %d ms%n", (System.nanoTime() - start) / 1_000_000);
     }
   }
@@ -91,14 +82,12 @@ public final class StoreBenchmark {
   private void measureWrites(int epochs, boolean pin) {
     pins = pin ? new long[] {head.epoch()} : pins;
     long written = replica.usage().writtenBytes();
-    long background = backgroundNanos("store-");
-    long following = backgroundNanos("store-follower");
+    long background = backgroundNanos();
     for (int epoch = 0; epoch < epochs; epoch++) {
       traffic.forEach(table -> table.drawEvents(EVENTS));
       runEpoch();
     }
-    nanos.put("log and compaction", (backgroundNanos("store-") - background) / 2);
-    nanos.put("taking segments", backgroundNanos("store-follower") - following);
+    nanos.put("log and compaction", (backgroundNanos() - background) / 2);
     System.out.printf(
         "%.2f rows an event, %.1f bytes written a row, %s%n",
         (double) rows / epochs / EVENTS,
@@ -177,9 +166,9 @@ public final class StoreBenchmark {
     nanos.merge(name, THREADS.getCurrentThreadCpuTime() - start, Long::sum);
   }
 
-  private static long backgroundNanos(String name) {
+  private static long backgroundNanos() {
     return Thread.getAllStackTraces().keySet().stream()
-        .filter(thread -> thread.getName().contains(name))
+        .filter(thread -> thread.getName().contains("store-"))
         .mapToLong(thread -> THREADS.getThreadCpuTime(thread.threadId()))
         .sum();
   }
