@@ -1,0 +1,69 @@
+package io.tidemark.storage.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
+import io.tidemark.storage.TableId;
+import io.tidemark.storage.memory.Memory;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Random;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+class RowMapTest {
+  private static final int KEYS = 200_000;
+
+  private final Memory memory = new Memory(1 << 30);
+  private final RowMap map = new RowMap(memory, new TableId(new RelationId(1), 0, true), 0);
+  private final NavigableSet<Integer> model = new TreeSet<>();
+
+  @Test
+  void aLargeTableStaysInOrderAsRangesComeAndGo() {
+    Random random = new Random(1);
+    for (int round = 0; round < 4; round++) {
+      random.ints(KEYS / 2, 0, KEYS).forEach(this::add);
+      int from = round * KEYS / 5;
+      List.copyOf(model.subSet(from, from + KEYS / 2)).forEach(this::remove);
+      List<Integer> scanned = new ArrayList<>();
+      map.forEach(row -> scanned.add(Ints.fromByteArray(Row.keyBytes(row))));
+      assertThat(scanned).isEqualTo(List.copyOf(model));
+    }
+    map.free();
+    assertThat(memory.usedBytes()).isZero();
+  }
+
+  @Test
+  void aHintNeverLeadsToARowThatHasMovedOrGone() {
+    BytesVector keys = new BytesVector();
+    for (int number : List.of(1, 2)) {
+      add(number);
+      keys.add(Ints.toByteArray(number));
+    }
+    Probes probes = new Probes(map, keys);
+    probes.prepare(0);
+    long moved = map.move(map.seek(key(1)), key(1), Row.bytes(Integer.BYTES, 100));
+    remove(2);
+
+    assertThat(probes.find(0)).isEqualTo(moved);
+    assertThat(probes.find(1)).isEqualTo(Row.NONE);
+  }
+
+  private void add(int number) {
+    if (model.add(number)) {
+      map.add(map.seek(key(number)), key(number), Row.bytes(Integer.BYTES, Row.DELETED));
+    }
+  }
+
+  private void remove(int number) {
+    model.remove(number);
+    map.remove(map.seek(key(number)), key(number));
+  }
+
+  private Key key(int number) {
+    return map.newKey().set(Ints.toByteArray(number));
+  }
+}
