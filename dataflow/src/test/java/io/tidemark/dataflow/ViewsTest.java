@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.plan.Relation;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -321,7 +322,7 @@ class ViewsTest {
 
   @ParameterizedTest
   @ValueSource(longs = {20_000, 1 << 30})
-  void timedEventsAreLoggedInChunksAndAllMeetALatePartner(long fanOutBytes) {
+  void eventsAreLoggedInChunksAndAllMeetALatePartner(long fanOutBytes) {
     engine
         .limitFanOut(fanOutBytes)
         .create(Sql.source("clicks", "k bigint, ts timestamp, v bigint"));
@@ -341,5 +342,36 @@ class ViewsTest {
     assertThat(engine.insert("t", "0,1,0", "1,1,0").commit().read("v"))
         .containsExactly("4001,8002000");
     assertThat(engine.delete("t", "0,1,0").commit().read("v")).containsExactly("2000,4000000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*), sum(n) AS n, sum(day) FROM sales LEFT JOIN t ON shop = k AND day % 3 < n",
+        "SELECT count(*), sum(n) AS n, sum(day) FROM t FULL JOIN sales ON shop = k",
+        "SELECT count(*), sum(day) FROM sales WHERE EXISTS (SELECT FROM t WHERE shop = k)",
+        "SELECT count(*), sum(day) FROM sales WHERE shop IN (SELECT amount FROM sales WHERE shop = 2)"
+      })
+  void aLogOfFewDistinctRowsStaysShortAndKeepsItsMatches(String query) {
+    engine.limitFanOut(20_000);
+    view("v", query);
+    for (int epoch = 0; epoch < 12; epoch++) {
+      engine.insert(
+          "sales", IntStream.range(0, 900).mapToObj(i -> "1," + i + ",0,").toArray(String[]::new));
+      switch (epoch) {
+        case 3, 8 -> engine.insert("t", "1," + epoch / 3 + ",0");
+        case 6 -> engine.delete("t", "1,1,0");
+        case 10 -> engine.insert("sales", "2,0,1,");
+        default -> {}
+      }
+      if (epoch % 3 == 2) {
+        assertThat(engine.commit().read("v"))
+            .isEqualTo(
+                Rows.print(
+                    new NaiveRel(engine).rows(((Relation.View) engine.relation("v")).plan())));
+      }
+      engine.commit();
+    }
+    assertThat(engine.storedRows()).isLessThan(12);
   }
 }

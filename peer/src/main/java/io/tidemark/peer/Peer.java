@@ -14,6 +14,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.table.api.StatementSet;
 import org.apache.flink.table.api.TableDescriptor;
 import org.apache.flink.table.api.TableEnvironment;
@@ -48,7 +49,7 @@ public final class Peer {
       return;
     }
     Peer peer = new Peer(Files.readString(Path.of(arguments[0])));
-    // Flink's threads would keep the process alive after a failure.
+    // Flink's threads would keep the process alive, also after a failure.
     Thread.currentThread()
         .setUncaughtExceptionHandler((_, failure) -> {
           System.out.println(ExceptionUtils.stringifyException(failure));
@@ -56,22 +57,30 @@ public final class Peer {
         });
     peer.warmUp(Long.parseLong(arguments[1]));
     peer.measure();
+    Runtime.getRuntime().halt(0);
   }
 
+  /** Runs the job for so long, again and again if it is short. */
   private void warmUp(long seconds) throws InterruptedException, ExecutionException {
-    if (seconds <= 0) {
-      return;
+    for (long leftNanos = TimeUnit.SECONDS.toNanos(seconds); leftNanos > 0; ) {
+      TableResult job = submit();
+      long startNanos = System.nanoTime();
+      try {
+        job.await(leftNanos, TimeUnit.NANOSECONDS);
+      } catch (TimeoutException warm) {
+        cancel(job.getJobClient().orElseThrow());
+      }
+      leftNanos -= System.nanoTime() - startNanos;
     }
-    TableResult job = submit();
-    try {
-      job.await(seconds, TimeUnit.SECONDS);
-    } catch (TimeoutException warm) {
-      var client = job.getJobClient().orElseThrow();
-      client.cancel().get();
-      client.getJobExecutionResult().handle((_, _) -> true).get();
-    }
-    // The measured job must not pay for collecting this one's state.
+    // The measured job must not pay for collecting these ones' state.
     System.gc();
+  }
+
+  private static void cancel(JobClient job) throws InterruptedException, ExecutionException {
+    var result = job.getJobExecutionResult();
+    // The job may end by itself at the same moment.
+    job.cancel().handle((_, _) -> true).get();
+    result.handle((_, _) -> true).get();
   }
 
   /** Leaves out the planning and the cluster's start, which end with the submission. */

@@ -1,7 +1,9 @@
 package io.tidemark.types;
 
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** The units of intervals, {@code date_trunc} and {@code extract}, from the smallest up. */
 public enum TimeField {
@@ -19,6 +21,12 @@ public enum TimeField {
   CENTURY(1200, 0, 0, "c cent century centuries"),
   MILLENNIUM(12_000, 0, 0, "mil mils millennium millennia");
 
+  private static final Map<String, TimeField> BY_SPELLING =
+      Arrays.stream(values())
+          .flatMap(field ->
+              Arrays.stream(field.spellings.split(" ", -1)).map(name -> Map.entry(name, field)))
+          .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
+
   private final int months;
   private final int days;
   private final long micros;
@@ -28,14 +36,12 @@ public enum TimeField {
     this.months = months;
     this.days = days;
     this.micros = micros;
-    this.spellings = " " + spellings + " ";
+    this.spellings = spellings;
   }
 
   /** Finds a unit by any of its lower-case spellings. */
   public static Optional<TimeField> find(String name) {
-    return Arrays.stream(values())
-        .filter(field -> !name.contains(" ") && field.spellings.contains(" " + name + " "))
-        .findFirst();
+    return Optional.ofNullable(BY_SPELLING.get(name));
   }
 
   public Interval length() {

@@ -37,12 +37,14 @@ public final class Pipeline implements AutoCloseable {
   /**
    * Measures all nodes from the first event until the tables hold the last one.
    *
-   * @param warmup how long to run the same work before, so that the compiler has done its part
+   * @param warmup how long to run the same work before, again and again if it is short, so that the
+   *     compiler has done its part
    */
   public Effort drain(Duration warmup) throws SQLException, InterruptedException {
-    if (warmup.isPositive()) {
+    long warmNanos = System.nanoTime() + warmup.toNanos();
+    for (long left = warmup.toNanos(); left > 0; left = warmNanos - System.nanoTime()) {
       create();
-      resumeAndWait(warmup);
+      resumeAndWait(Duration.ofNanos(left));
       drop();
     }
     create();

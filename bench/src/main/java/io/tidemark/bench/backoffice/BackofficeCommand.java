@@ -48,7 +48,7 @@ public final class BackofficeCommand implements Callable<Integer> {
   @Option(
       names = "--warmup",
       paramLabel = "SECONDS",
-      description = "Runs each job for up to this long before it is measured. Default: 10.")
+      description = "Runs each job for this long before it is measured. Default: 10.")
   private int warmupSeconds = 10;
 
   @Option(names = "--flink", description = "Then runs the same job on Flink SQL.")

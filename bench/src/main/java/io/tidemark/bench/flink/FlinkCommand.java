@@ -32,7 +32,7 @@ public final class FlinkCommand implements Callable<Integer> {
   @Option(
       names = "--warmup",
       paramLabel = "SECONDS",
-      description = "Runs each job for up to this long before it is measured. Default: 10.")
+      description = "Runs each job for this long before it is measured. Default: 10.")
   private int warmupSeconds = 10;
 
   @Mixin private Tuning.Options tunings = new Tuning.Options();

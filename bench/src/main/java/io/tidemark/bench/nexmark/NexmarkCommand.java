@@ -48,7 +48,7 @@ public final class NexmarkCommand implements Callable<Integer> {
   @Option(
       names = "--warmup",
       paramLabel = "SECONDS",
-      description = "Runs each query for up to this long before it is measured. Default: 10.")
+      description = "Runs each query for this long before it is measured. Default: 10.")
   private int warmupSeconds = 10;
 
   @Option(names = "--seed", description = "Default: a new one.")

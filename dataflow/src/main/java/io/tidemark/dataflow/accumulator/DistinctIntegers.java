@@ -6,7 +6,9 @@ import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
 import io.tidemark.types.codec.Varints;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -26,11 +28,18 @@ final class DistinctIntegers extends DistinctCount {
   private static final VarHandle SHORTS =
       MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int NONE = -1;
+  private static final int RECENT_SLOTS = 512;
+  private static final long MIXER = 0x9e3779b97f4a7c15L;
 
   private final KeyTable blocks = new KeyTable();
   private final BytesVector keys = new BytesVector();
   private final BytesVector before = new BytesVector();
   private final BytesVector after = new BytesVector();
+
+  /** Pairs of a group, with the number of clearings before it, and a value. */
+  private long[] recent = {};
+
+  private int[] unseen = {};
   private byte[] bitmap = {};
   private int[] offsets = {};
   private int[] groups = {};
@@ -43,6 +52,31 @@ final class DistinctIntegers extends DistinctCount {
 
   DistinctIntegers(SqlType argument) {
     super(argument, false);
+  }
+
+  /** Hot values come again at once, and one comparison then spares them the hash table. */
+  @Override
+  public void add(Selection rows, Vector argument) {
+    recent = Scratch.atLeast(recent, 2 * RECENT_SLOTS);
+    unseen = Scratch.atLeast(unseen, rows.count);
+    long[] numbers = ((LongVector) argument).values;
+    long era = values.clearings() << Integer.SIZE;
+    int count = 0;
+    for (int i = 0; i < rows.count; i++) {
+      int row = rows.rows[i];
+      long owner = era + rows.groups[row] + 1;
+      int slot =
+          2
+              * ((int) (((numbers[row] + owner * MIXER) * MIXER) >>> Integer.SIZE)
+                  & (RECENT_SLOTS - 1));
+      unseen[count] = row;
+      count += Long.signum((recent[slot] ^ owner) | (recent[slot + 1] ^ numbers[row])) & 1;
+      recent[slot] = owner;
+      recent[slot + 1] = numbers[row];
+    }
+    rows.rows = unseen;
+    rows.count = count;
+    super.add(rows, argument);
   }
 
   @Override

@@ -14,6 +14,7 @@ final class ValueCounts {
   private final KeyTable entries = new KeyTable();
 
   private final BytesVector stagedKeys = new BytesVector();
+  private long clearings;
   private long[] stagedCounts = {};
   private int[] stagedEntries = {};
   private long[] counts = {};
@@ -38,6 +39,11 @@ final class ValueCounts {
     Arrays.fill(sizes, 0, groupCount, 0);
     Arrays.fill(bytes, 0, groupCount, 0);
     entries.clear();
+    clearings++;
+  }
+
+  long clearings() {
+    return clearings;
   }
 
   /** Notes a value for the next {@link #addStaged}. */

@@ -109,7 +109,7 @@ public final class Records {
     return some;
   }
 
-  void clear() {
+  public void clear() {
     keys.clear();
     values.clear();
   }

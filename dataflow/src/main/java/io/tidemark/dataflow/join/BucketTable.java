@@ -128,9 +128,7 @@ final class BucketTable implements SideTable {
     values.clear();
     for (int first = 0, end; first < changed.size(); first = end) {
       int key = changed.keys[first];
-      for (end = first; end < changed.size() && changed.keys[end] == key; ) {
-        end++;
-      }
+      end = changed.endOfKey(first);
       if (!Arrays.equals(changed.matches, first, end, changed.storedMatches, first, end)) {
         for (int row = first; row < end; row++) {
           addToBucket(

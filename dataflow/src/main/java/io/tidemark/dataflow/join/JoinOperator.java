@@ -10,9 +10,9 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,10 +66,7 @@ public final class JoinOperator {
             leftTypes,
             join.leftKeys(),
             join.nullsMatch(),
-            leftAlone == Side.Alone.NEVER
-                    && isLogged(leftTypes, join.leftKeys(), retracts.getFirst())
-                ? new RowLog(leftTable)
-                : new BucketTable(leftTable, forgetsMatched),
+            tableOf(leftTable, leftTypes, join.leftKeys(), retracts.getFirst(), forgetsMatched),
             0,
             leftAlone);
     right =
@@ -77,23 +74,23 @@ public final class JoinOperator {
             join.right().types(),
             join.rightKeys(),
             join.nullsMatch(),
-            rightAlone == Side.Alone.NEVER
-                    && isLogged(join.right().types(), join.rightKeys(), retracts.getLast())
-                ? new RowLog(rightTable)
-                : new BucketTable(rightTable, false),
+            tableOf(rightTable, join.right().types(), join.rightKeys(), retracts.getLast(), false),
             leftTypes.size(),
             rightAlone);
     output = new JoinOutput(join.types());
     pairing = new Pairing(join, output, failures);
   }
 
-  /** A log does not merge equal rows, so it is for those that a time should tell apart. */
-  private static boolean isLogged(List<SqlType> types, List<Integer> key, boolean retracts) {
-    return !retracts
-        && IntStream.range(0, types.size())
-            .filter(column -> !key.contains(column))
-            .mapToObj(column -> types.get(column).kind())
-            .anyMatch(kind -> kind == SqlType.Kind.TIMESTAMP || kind == SqlType.Kind.TIMESTAMPTZ);
+  /** A side that has only key columns has one row for each key, which needs no log. */
+  private static SideTable tableOf(
+      TableId table,
+      List<SqlType> types,
+      List<Integer> key,
+      boolean retracts,
+      boolean forgetsMatched) {
+    return retracts || Set.copyOf(key).size() == types.size()
+        ? new BucketTable(table, forgetsMatched)
+        : new RowLog(table, forgetsMatched);
   }
 
   List<Side> sides() {
@@ -164,7 +161,9 @@ public final class JoinOperator {
         output.addAlone(other, columns, row, flip * page.counts[row]);
       }
       output.flushAlone(other, columns);
-      other.table.writeMatches(page, state);
+      if (!Arrays.equals(page.matches, 0, page.size(), page.storedMatches, 0, page.size())) {
+        other.table.writeMatches(page, state);
+      }
     }
     return made.bytes();
   }

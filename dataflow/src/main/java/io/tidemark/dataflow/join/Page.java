@@ -36,6 +36,15 @@ final class Page {
     matches[row] = matchCount;
   }
 
+  /** Returns where the rows end that have the same key as a row and follow it. */
+  int endOfKey(int first) {
+    int end = first;
+    while (end < size() && keys[end] == keys[first]) {
+      end++;
+    }
+    return end;
+  }
+
   /** Empties the page into a reader, and returns whether that wants more. */
   boolean handOver(Predicate<Page> reader) {
     boolean wantsMore = size() == 0 || reader.test(this);

@@ -13,7 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** One row's arguments as Java values, for functions that are too rare to need their own loop. */
+/** One row's arguments as Java values, for functions that have no loop of their own. */
 final class Arguments {
   /** Computes a Boolean, Long, Integer, Double, BigDecimal, String, byte[], Interval or array. */
   interface Formula {
@@ -45,6 +45,22 @@ final class Arguments {
       for (int i = 0; i < count; i++) {
         arguments.row = rows[i];
         values[rows[i]] = formula.applyAsLong(arguments);
+      }
+    };
+  }
+
+  /** Writes a text after the vector's last value, and returns its length. */
+  interface TextFormula {
+    int write(Arguments arguments, BytesVector out);
+  }
+
+  static Kernel textKernel(TextFormula formula) {
+    return (vectors, rows, count, result) -> {
+      Arguments arguments = new Arguments(vectors);
+      BytesVector out = (BytesVector) result;
+      for (int i = 0; i < count; i++) {
+        arguments.row = rows[i];
+        out.take(rows[i], formula.write(arguments, out));
       }
     };
   }
@@ -92,6 +108,11 @@ final class Arguments {
 
   String text(int index) {
     return ((BytesVector) vectors[index]).text(row);
+  }
+
+  Slice slice(int index) {
+    BytesVector strings = (BytesVector) vectors[index];
+    return new Slice(strings.data, strings.starts[row], strings.starts[row] + strings.lengths[row]);
   }
 
   byte[] bytes(int index) {

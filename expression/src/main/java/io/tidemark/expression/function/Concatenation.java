@@ -11,9 +11,6 @@ import io.tidemark.types.SqlType.Kind;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The operator {@code ||} and the functions {@code concat} and {@code concat_ws}. */
@@ -22,22 +19,13 @@ final class Concatenation {
 
   static void register(Registry registry) {
     registry.addGeneric("||", Concatenation::operator);
-    registry.addGeneric(
-        "concat",
-        types ->
-            types.isEmpty()
-                ? null
-                : Overload.byRow(printable(types), TEXT, a -> join(types, a, 0, "")).seeingNulls());
+    registry.addGeneric("concat", types -> types.isEmpty() ? null : joining(types, false));
     registry.addGeneric(
         "concat_ws",
         types ->
             (types.size() < 2 || !Coercions.allows(types.getFirst(), TEXT, CastContext.IMPLICIT))
                 ? null
-                : Overload.byRow(
-                        printable(types),
-                        TEXT,
-                        a -> a.isNull(0) ? null : join(types, a, 1, a.text(0)))
-                    .seeingNulls());
+                : joining(types, true));
   }
 
   /** Text joins with any scalar, which is cast to text. */
@@ -74,11 +62,34 @@ final class Concatenation {
     return types.stream().map(type -> type.kind() == Kind.UNKNOWN ? TEXT : type).toList();
   }
 
-  private static String join(
-      List<SqlType> types, Arguments arguments, int first, String separator) {
-    return IntStream.range(first, types.size())
-        .mapToObj(i -> TextFormat.format(types.get(i), arguments.vector(i), arguments.row()))
-        .filter(Objects::nonNull)
-        .collect(Collectors.joining(separator));
+  /**
+   * Leaves out NULLs. If there is a separator it comes first, and makes the result NULL if it is.
+   */
+  private static Overload joining(List<SqlType> types, boolean separates) {
+    List<SqlType> printed = printable(types);
+    return new Overload(
+        printed,
+        TEXT,
+        false,
+        () -> {
+          BytesVector part = new BytesVector();
+          return Arguments.textKernel((a, out) -> {
+            if (separates && a.isNull(0)) {
+              out.setNull(a.row());
+              return 0;
+            }
+            int length = 0;
+            part.clear();
+            for (int i = separates ? 1 : 0; i < printed.size(); i++) {
+              if (!a.isNull(i)) {
+                length = separates && part.size > 0 ? a.slice(0).appendTo(out, length) : length;
+                int start = part.used;
+                TextFormat.format(printed.get(i), a.vector(i), a.row(), part);
+                length = new Slice(part.data, start, part.used).appendTo(out, length);
+              }
+            }
+            return length;
+          });
+        });
   }
 }

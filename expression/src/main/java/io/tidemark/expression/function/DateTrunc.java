@@ -61,11 +61,16 @@ final class DateTrunc {
       TimeField unit = unit(names.text(rows[i]), type);
       long step = unit == TimeField.DAY ? Timestamps.MICROS_PER_DAY : unit.length().micros();
       long floor = 0;
+      long ceiling = 0;
       for (; i < count && names.starts[rows[i]] == start && names.lengths[rows[i]] == length; i++) {
         long value = values[rows[i]];
         // Neighbouring events mostly fall into the same period, which saves the division.
-        if (value < floor || value >= floor + step) {
+        if (value < floor || value >= ceiling) {
           floor = step > 0 ? value - Math.floorMod(value, step) : startOfPeriod(unit, value);
+          ceiling =
+              step > 0
+                  ? floor + step
+                  : value - Timestamps.microsOfDay(value) + Timestamps.MICROS_PER_DAY;
         }
         truncated[rows[i]] = floor;
       }

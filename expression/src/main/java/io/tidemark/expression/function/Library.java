@@ -42,6 +42,7 @@ public final class Library {
     Extract.register(REGISTRY);
     TimeFunctions.register(REGISTRY);
     MathFunctions.register(REGISTRY);
+    TextSlices.register(REGISTRY);
     TextFunctions.register(REGISTRY);
     Concatenation.register(REGISTRY);
     Like.register(REGISTRY);

@@ -104,7 +104,8 @@ final class Like implements Kernel {
       boolean more = token < tokens.length;
       if (more && tokens[token] == ANY_RUN) {
         afterRun = ++token;
-        runEnd = at;
+        runEnd = nextCandidate(text, at, to, token);
+        at = runEnd;
       } else if (more && (tokens[token] == ANY_ONE || tokens[token] == fold(text[at]))) {
         at = tokens[token++] == ANY_ONE ? Utf8.advance(text, at, to, 1) : at + 1;
       } else if (more && tokens[token] == DANGLING_ESCAPE) {
@@ -113,7 +114,7 @@ final class Like implements Kernel {
       } else if (afterRun < 0) {
         return false;
       } else {
-        runEnd = Utf8.advance(text, runEnd, to, 1);
+        runEnd = nextCandidate(text, Utf8.advance(text, runEnd, to, 1), to, afterRun);
         at = runEnd;
         token = afterRun;
       }
@@ -122,6 +123,16 @@ final class Like implements Kernel {
       token++;
     }
     return token == tokens.length;
+  }
+
+  /** Skips to where a token could match. */
+  private int nextCandidate(byte[] text, int at, int to, int token) {
+    if (token == tokens.length) {
+      return to;
+    }
+    return ignoresCase || tokens[token] < 0
+        ? at
+        : new Slice(text, at, to).find((byte) tokens[token], at);
   }
 
   private int fold(byte part) {
