@@ -52,6 +52,14 @@ class SubscribeTest extends GatewayFixture {
   }
 
   @Test
+  void aTransactionThatHasReadGivesUpItsEpoch() throws Exception {
+    client.query("BEGIN; SELECT * FROM numbers");
+    client.parse("", "SUBSCRIBE numbers").bind("", "").execute("", 1).sync();
+    assertThat(cluster.holds.get()).as("the feed's").isOne();
+    assertThat(client.query("SELECT * FROM numbers").toString()).contains("72000");
+  }
+
+  @Test
   void aCancelLeavesTheSessionUsable() throws Exception {
     client.message('Q', "SUBSCRIBE numbers").send();
     untilCommit(client);
@@ -61,9 +69,11 @@ class SubscribeTest extends GatewayFixture {
   }
 
   @Test
-  void itRefusesAnEpochThatIsNotPinnedOrThatATransactionHolds() throws Exception {
+  void itRefusesAnEpochThatIsNotPinnedAndATransactionThatHasWritten() throws Exception {
     assertThat(client.query("SUBSCRIBE numbers AFTER 1").toString()).contains("72000");
-    assertThat(client.query("BEGIN; SELECT 1; SUBSCRIBE numbers").toString()).contains("25001");
+    assertThat(
+            client.query("BEGIN; INSERT INTO notes VALUES (1, 'a'); SUBSCRIBE numbers").toString())
+        .contains("25001");
   }
 
   /** Returns the messages up to the first commit that follows any. */

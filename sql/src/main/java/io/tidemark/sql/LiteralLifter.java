@@ -29,7 +29,7 @@ final class LiteralLifter {
 
   Optional<Fingerprint> lift() {
     lexer.next();
-    if (!lexer.is("select") && !lexer.is("with")) {
+    if (!lexer.is("select") && !lexer.is("with") && !lexer.is("subscribe")) {
       return Optional.empty();
     }
     while (lexer.kind() != Lexer.Kind.END && !lexer.is(";")) {

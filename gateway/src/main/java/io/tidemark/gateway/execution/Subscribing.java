@@ -45,10 +45,10 @@ public record Subscribing(
     implements Execution {
   static Subscribing start(
       Session session, Planning planning, Statement.Subscribe statement, Vector[] parameters) {
-    if (session.transaction().snapshot() != null) {
+    if (session.transaction().hasWritten()) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,
-          "SUBSCRIBE must come before a transaction's first query or write");
+          "SUBSCRIBE cannot follow a write in the same transaction");
     }
     if (statement.copy() != null) {
       CopyOptions.of(statement.copy());
@@ -77,6 +77,7 @@ public record Subscribing(
     }
     // The feed holds what it needs, and a subscriber may stay for days.
     planning.close();
+    session.transaction().giveUpEpoch();
     return new Subscribing(
         subscription,
         statement.columns(),

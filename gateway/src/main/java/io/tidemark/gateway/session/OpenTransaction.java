@@ -4,6 +4,8 @@ import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.Transaction;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,19 @@ public final class OpenTransaction implements AutoCloseable {
     if (snapshot == null) {
       hold = epoch.hold();
       snapshot = CompletableFuture.completedFuture(epoch);
+    }
+  }
+
+  /** Lets its epoch go, if it has one. All further reads then fail, since none could see it. */
+  public void giveUpEpoch() {
+    if (hold != null) {
+      hold.close();
+      hold = null;
+      snapshot =
+          CompletableFuture.failedFuture(
+              new SqlException(
+                  SqlState.SNAPSHOT_TOO_OLD,
+                  "SUBSCRIBE gave up this transaction's epoch; end the transaction"));
     }
   }
 

@@ -82,7 +82,7 @@ async def use_asyncpg():
             rows = connection.cursor("SELECT n FROM from_asyncpg ORDER BY n", prefetch=7)
             same([row["n"] async for row in rows], list(range(100)))
         async with pool.acquire() as connection, connection.transaction():
-            changes = aiter(connection.cursor("SUBSCRIBE (SELECT n FROM from_asyncpg WHERE n < 1)"))
+            changes = aiter(connection.cursor("SUBSCRIBE (SELECT ARRAY[n] FROM from_asyncpg WHERE n < 1)"))
             same([(await anext(changes))[1] for _ in range(3)], ["insert", "commit", "commit"])
         await pool.execute("DROP TABLE from_asyncpg")
 
