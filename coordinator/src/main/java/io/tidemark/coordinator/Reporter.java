@@ -13,6 +13,7 @@ import io.tidemark.protocol.ClusterReport.NodeReport;
 import io.tidemark.protocol.ClusterReport.SourceReport;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Clock;
@@ -66,9 +67,15 @@ final class Reporter {
     nodes.addAll(workers.known());
     nodes.addAll(gateways.known());
     nodes.removeIf(leader.steward().departures()::isGone);
+    Map<NodeId, List<ShardPlacement>> copies = new HashMap<>();
+    for (ShardPlacement shard : state.placement().shards()) {
+      shard
+          .holders()
+          .forEach(node -> copies.computeIfAbsent(node, _ -> new ArrayList<>()).add(shard));
+    }
     return new ClusterReport(
         nodes.stream()
-            .map(node -> node(node, state.placement(), leader, coordinators.contains(node)))
+            .map(node -> node(node, state.placement(), copies, leader, coordinators.contains(node)))
             .toList(),
         SourceWatch.sourcesOf(state.history().newestCatalog()).stream()
             .map(source -> source(source, state, leader.watch()))
@@ -128,7 +135,12 @@ final class Reporter {
     return rows;
   }
 
-  private NodeReport node(NodeId node, Placement placement, Leader leader, boolean coordinates) {
+  private NodeReport node(
+      NodeId node,
+      Placement placement,
+      Map<NodeId, List<ShardPlacement>> copies,
+      Leader leader,
+      boolean coordinates) {
     List<Role> roles = new ArrayList<>();
     if (coordinates) {
       roles.add(Role.COORDINATOR);
@@ -142,14 +154,10 @@ final class Reporter {
     Heard peer = coordinates ? peers.get(node) : null;
     Leavers leavers = leader.steward().departures();
     boolean peerHeard = peer != null && clock.nanos() - peer.atNanos < Workers.SILENCE.toNanos();
-    int led =
-        (int) placement.shards().stream().filter(shard -> shard.leader().equals(node)).count();
-    int inSync =
-        (int) placement.shards().stream().filter(shard -> shard.inSync().contains(node)).count();
-    long missing =
-        placement.shards().stream()
-            .filter(shard -> shard.homes().contains(node) && !shard.inSync().contains(node))
-            .count();
+    List<ShardPlacement> own = copies.getOrDefault(node, List.of());
+    int led = (int) own.stream().filter(shard -> shard.leader().equals(node)).count();
+    int inSync = (int) own.stream().filter(shard -> shard.inSync().contains(node)).count();
+    int missing = own.size() - inSync;
     String state = "catching up";
     String detail = null;
     if (!peerHeard && !workers.isHeard(node) && !gateways.isHeard(node)) {

@@ -195,7 +195,13 @@ public final class Worker {
 
   private void receive(NodeId from, ToWorker message) {
     switch (message) {
-      case ToWorker.Relay request -> uplink.relay(request);
+      case ToWorker.Relay request -> {
+        if (placement.version() == 0 && request.workers().contains(network.self())) {
+          // It may be the first placement, without which this node knows no addresses.
+          receive(from, request.message().unpack(ToWorker.class));
+        }
+        uplink.relay(request);
+      }
       case ToWorker.Relayed relayed -> receive(from, uplink.open(from, relayed));
       case ToWorker.Report report -> uplink.gather(from, report);
       case ToWorker.Probe _ -> {

@@ -112,6 +112,10 @@ public final class Workers {
         last.atNanos - last.lenientUntilNanos < 0
             ? LENIENT_SILENCE_NANOS
             : tempo.silence().toNanos();
+    if (last.status.placementVersion() == 0 && !tempo.equals(Tempo.DIRECT)) {
+      // Cold code takes long over the whole placement of a large cluster.
+      limitNanos *= 3;
+    }
     // One that has missed a few heartbeats and takes no connections has died, and is not waited
     // for.
     return silentNanos < tempo.late().toNanos() + tempo.check().toNanos() * 3 / 2
