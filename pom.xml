@@ -71,6 +71,13 @@
         <scope>import</scope>
       </dependency>
       <dependency>
+        <groupId>io.prometheus</groupId>
+        <artifactId>prometheus-metrics-bom</artifactId>
+        <version>1.10.0</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
         <groupId>io.tidemark</groupId>
         <artifactId>tidemark-types</artifactId>
         <version>${project.version}</version>
@@ -271,6 +278,11 @@
         <groupId>com.ongres.scram</groupId>
         <artifactId>scram-client</artifactId>
         <version>3.4</version>
+      </dependency>
+      <dependency>
+        <groupId>org.seleniumhq.selenium</groupId>
+        <artifactId>selenium-chrome-driver</artifactId>
+        <version>4.53.0</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

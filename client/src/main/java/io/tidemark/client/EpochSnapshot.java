@@ -6,7 +6,9 @@ import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.postgres.CatalogRows;
 import io.tidemark.plan.postgres.CatalogSchema;
+import io.tidemark.protocol.Origin;
 import io.tidemark.protocol.SourceProgress;
+import io.tidemark.runtime.Codec;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
@@ -96,7 +98,14 @@ final class EpochSnapshot implements Snapshot {
     if (CatalogSchema.find(table.id()).isPresent()) {
       return CompletableFuture.completedFuture(CatalogRows.of(table, catalog()));
     }
-    return client.report().thenApply(report -> SystemRows.of(table, report));
+    return DefinitionRows.of(table, this)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> client.report().thenApply(report -> SystemRows.of(table, report)));
+  }
+
+  @Override
+  public byte[] origin() {
+    return Codec.encode(new Origin(shardCount, heard.epoch(), catalog()));
   }
 
   @Override

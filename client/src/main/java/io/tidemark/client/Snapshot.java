@@ -28,6 +28,9 @@ public interface Snapshot extends ShardAccess {
   /** Returns the rows of a system table that is not stored in shards. */
   CompletableFuture<Batch> rows(Relation.Virtual table);
 
+  /** Returns, encoded, what a new cluster's coordinators need to go on from this epoch. */
+  byte[] origin();
+
   /** Keeps the epoch readable until the hold is closed: for transactions and for all that scans. */
   Hold hold();
 

@@ -150,11 +150,11 @@ final class SystemRows {
     return batch(SystemRelations.BUILDS, rows);
   }
 
-  private static @Nullable Object[] row(@Nullable Object... values) {
+  static @Nullable Object[] row(@Nullable Object... values) {
     return values;
   }
 
-  private static Batch batch(Relation table, List<@Nullable Object[]> rows) {
+  static Batch batch(Relation table, List<@Nullable Object[]> rows) {
     Vector[] columns = Batch.vectorsOf(table.types());
     for (@Nullable Object[] row : rows) {
       for (int i = 0; i < columns.length; i++) {

@@ -102,6 +102,7 @@ public final class Coordinator {
   private void open(Set<NodeId> lost) {
     log =
         ReplicatedLogs.open(platform, loop, List.copyOf(firstCoordinators.keySet()), new Applier());
+    platform.offerProbe(loop, log::waitingFor);
     register = new Register(platform, log, firstCoordinators);
     if (!lost.isEmpty()) {
       log.proceedWithout(lost);

@@ -17,6 +17,7 @@ import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.History;
 import io.tidemark.coordinator.state.LogRecord;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.Origin;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.ToCoordinator.Wait;
@@ -101,7 +102,20 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     this.workers = workers;
     this.gateways = gateways;
     steward = new Steward(platform, log, state, workers, register);
-    supervisor = new Supervisor(clock, workers, steward.departures(), formation, state.placement());
+    Optional<Origin> origin =
+        state.placement().version() == 0 ? OriginFile.read(platform.disk()) : Optional.empty();
+    origin.ifPresent(backup -> append(new LogRecord.Restore(backup)));
+    supervisor =
+        new Supervisor(
+            clock,
+            workers,
+            steward.departures(),
+            origin
+                .map(backup ->
+                    new Supervisor.Formation(
+                        backup.shards(), formation.workers(), formation.groupedFrom()))
+                .orElse(formation),
+            state.placement());
     broadcast = new Broadcast(platform.network(), state, workers);
     herald = new Herald(platform, state, workers, broadcast);
     watch = new SourceWatch(clock, connectors);
@@ -111,7 +125,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     checkedNanos = startedNanos - checkNanos();
     grownNanos = startedNanos;
     placedNanos = startedNanos;
-    proposed = state.history().latest().stamp();
+    proposed = origin.map(Origin::epoch).orElse(state.history().latest()).stamp();
     proposedPlacement = state.placement().version();
     gateways.inherit(state.history());
     watch.follow(state.history().newestCatalog());

@@ -168,6 +168,11 @@ final class FakeCluster implements Cluster {
     }
 
     @Override
+    public byte[] origin() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public Hold hold() {
       holds.incrementAndGet();
       return holds::decrementAndGet;

@@ -107,6 +107,28 @@ public final class SystemRelations {
               new Column("shards_left", SqlType.BIGINT),
               new Column("time_left", SqlType.INTERVAL)));
 
+  public static final Relation.Virtual RELATIONS =
+      new Relation.Virtual(
+          new RelationId(40),
+          "tidemark.relations",
+          List.of(
+              new Column("name", SqlType.TEXT),
+              new Column("kind", SqlType.TEXT),
+              new Column("staleness", SqlType.INTERVAL)));
+
+  public static final Relation.Virtual DEPENDENCIES =
+      new Relation.Virtual(
+          new RelationId(41),
+          "tidemark.dependencies",
+          List.of(new Column("relation", SqlType.TEXT), new Column("input", SqlType.TEXT)));
+
+  public static final Relation.Virtual USERS =
+      new Relation.Virtual(
+          new RelationId(42),
+          "tidemark.users",
+          List.of(
+              new Column("name", SqlType.TEXT), new Column("is_administrator", SqlType.BOOLEAN)));
+
   public static final List<Relation> ALL =
       List.of(
           REJECTIONS,
@@ -118,6 +140,9 @@ public final class SystemRelations {
           STORAGE,
           PINS,
           BUILDS,
+          RELATIONS,
+          DEPENDENCIES,
+          USERS,
           SkippedRows.OF_ALL_VIEWS);
 
   private SystemRelations() {}

@@ -65,6 +65,11 @@ public record Placement(
     return news;
   }
 
+  public Placement withShards(List<ShardPlacement> others, int leastCopies) {
+    return new Placement(
+        version, generation, base, lineage, members, addresses, leastCopies, others, grid);
+  }
+
   public List<NodeId> memberNodes() {
     return members.stream().map(Member::node).toList();
   }

@@ -1,5 +1,6 @@
 package io.tidemark.runtime;
 
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** All that a node's roles may use of the world. A simulation supplies its own. */
@@ -24,6 +25,13 @@ public interface Platform {
 
   /** Returns a new source of random numbers, for use by one loop. */
   RandomGenerator newRandom();
+
+  /**
+   * Lets an operator's probe ask a role how it is.
+   *
+   * @param obstacle runs on the loop, and says what keeps the role from its work, or is empty
+   */
+  default void offerProbe(Loop loop, Supplier<String> obstacle) {}
 
   /** Stops the node at once, as in a crash, because its state can no longer be trusted. */
   void halt(Throwable cause);

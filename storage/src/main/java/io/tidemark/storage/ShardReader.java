@@ -1,6 +1,7 @@
 package io.tidemark.storage;
 
 import io.tidemark.types.BytesVector;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the tables of one shard. A table that was never written is empty. */
@@ -25,6 +26,11 @@ public interface ShardReader {
       int limit,
       BytesVector keys,
       BytesVector values);
+
+  /** Returns all tables that may have rows. Only a store's own readers can tell. */
+  default List<TableId> tables() {
+    throw new UnsupportedOperationException();
+  }
 
   /**
    * Returns a reader of the same epoch for threads that must not block. Where this one would read

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -54,17 +55,25 @@ public final class LocalCluster implements AutoCloseable {
     return start(dir, options, Map.of());
   }
 
-  /** Creates a cluster whose commands and nodes get further environment variables. */
-  public static LocalCluster start(Path dir, Options options, Map<String, String> environment) {
+  /**
+   * Creates a cluster whose commands and nodes get further environment variables, and {@code up}
+   * further arguments.
+   */
+  public static LocalCluster start(
+      Path dir, Options options, Map<String, String> environment, String... arguments) {
     LocalCluster cluster = new LocalCluster(dir, options, environment);
     int basePort =
         options.basePort() > 0 ? options.basePort() : FreePorts.range(10 * options.nodes());
     Runtime.getRuntime().addShutdownHook(cluster.stopAtExit);
     cluster.up(
-        "--nodes=" + options.nodes(),
-        "--base-port=" + basePort,
-        "--memory=" + options.memory(),
-        "--shards=" + options.shards());
+        Stream.concat(
+                Stream.of(
+                    "--nodes=" + options.nodes(),
+                    "--base-port=" + basePort,
+                    "--memory=" + options.memory(),
+                    "--shards=" + options.shards()),
+                Stream.of(arguments))
+            .toArray(String[]::new));
     return cluster;
   }
 

@@ -123,6 +123,7 @@ public final class Worker {
     Worker worker = new Worker(platform, settings, connectors);
     worker.listen();
     worker.openStore();
+    platform.offerProbe(worker.control, worker::obstacle);
     worker.control.repeat(TICK, worker::tick);
     worker.reports.start(worker.copyLoop, () -> worker.store);
     return worker;
@@ -152,6 +153,21 @@ public final class Worker {
 
   void reportFailure(StorageFailure failure) {
     control.execute(() -> fail(failure));
+  }
+
+  private String obstacle() {
+    if (store == null) {
+      return fault == null ? "the worker is loading its copies" : fault;
+    }
+    if (committed == null) {
+      return "the worker has not heard of a commit";
+    }
+    NodeId self = network.self();
+    long behind =
+        placement.shards().stream()
+            .filter(shard -> shard.homes().contains(self) && !shard.inSync().contains(self))
+            .count();
+    return behind == 0 ? "" : behind + " copies are not in sync";
   }
 
   private void listen() {

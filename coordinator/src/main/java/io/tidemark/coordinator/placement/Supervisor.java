@@ -111,7 +111,7 @@ public final class Supervisor {
     obstacle = null;
     relied.clear();
     if (old.shards().isEmpty()) {
-      return form();
+      return form(base);
     }
     if (clock.nanos() - startedNanos < START_GRACE.toNanos()
         && !workers.known().containsAll(index(old).inSyncNodes())) {
@@ -270,7 +270,7 @@ public final class Supervisor {
         .anyMatch(oldest -> oldest != SourceReader.Backlog.UNKNOWN && oldest < recentMillis);
   }
 
-  private @Nullable Placement form() {
+  private @Nullable Placement form(Stamp base) {
     List<NodeId> up = workers.up();
     if (up.size() < formation.workers()) {
       obstacle =
@@ -288,7 +288,11 @@ public final class Supervisor {
         IntStream.range(0, homes.size())
             .mapToObj(i -> new ShardPlacement(leaders.get(i), homes.get(i), homes.get(i)))
             .toList();
-    return nextGeneration(Placement.NONE, Stamp.ORIGIN, shards);
+    if (base.equals(Stamp.ORIGIN)) {
+      return nextGeneration(Placement.NONE, base, shards);
+    }
+    // Each shard of a backup lies on some worker, as if it had been that shard's last copy.
+    return recover(Placement.NONE.withShards(shards, Math.min(2, up.size())), base);
   }
 
   private Placement nextGeneration(Placement old, Stamp base, List<ShardPlacement> copies) {

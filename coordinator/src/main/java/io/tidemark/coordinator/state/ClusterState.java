@@ -7,6 +7,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.Origin;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
@@ -139,6 +140,11 @@ public final class ClusterState {
         }
       }
       case LogRecord.Place place -> place(place);
+      case LogRecord.Restore(Origin origin) -> {
+        if (placement().version() == 0) {
+          history.startFrom(origin);
+        }
+      }
       case LogRecord.Submitted request -> {
         if (receiptsOf(request.gateway(), request.id()).isNew(request.id())) {
           replies.add(settle(request, run(request, replies)));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.Origin;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -126,6 +127,14 @@ public final class History {
 
   void define(Catalog catalog) {
     catalogs.put(catalog.version(), catalog);
+  }
+
+  void startFrom(Origin origin) {
+    epochs.clear();
+    catalogs.clear();
+    floor = origin.epoch().epoch();
+    epochs.put(floor, origin.epoch());
+    define(origin.catalog());
   }
 
   void commit(LogRecord.Commit commit) {

@@ -3,6 +3,7 @@ package io.tidemark.coordinator.state;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.Origin;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.RequestId;
@@ -37,6 +38,9 @@ public sealed interface LogRecord {
    *     generation
    */
   record Place(PlacementChange change, long author) implements LogRecord {}
+
+  /** Starts a cluster from a backup. It is ignored once the cluster has been formed. */
+  record Restore(Origin origin) implements LogRecord {}
 
   /** A gateway's command. */
   record Submitted(NodeId gateway, RequestId id, Command command) implements LogRecord {}

@@ -57,6 +57,8 @@ final class Privileges {
       // The pin may be somebody else's.
       case RELEASE_EPOCH -> false;
       case ADD_NODES, DRAIN_NODES, REMOVE_NODES, REPLACE_NODE, SET_COORDINATORS -> false;
+      // A backup has the hashes of passwords, and the secrets of sources.
+      case BACKUP_ORIGIN, BACKUP_PAGE -> false;
       case PIN_EPOCH, WAIT_FOR_OFFSET -> true;
       case CURRENT_SETTING, SET_CONFIG, CURRENT_USER, VERSION -> true;
     };

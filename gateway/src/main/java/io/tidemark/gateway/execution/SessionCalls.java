@@ -8,6 +8,7 @@ import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
 import io.tidemark.plan.Statement;
+import io.tidemark.query.BackupPages;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
@@ -19,6 +20,7 @@ import io.tidemark.types.LongVector;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
 import java.util.ArrayList;
@@ -64,8 +66,7 @@ final class SessionCalls {
     SessionCall call = calls.next();
     Function<@Nullable Object, Execution> withResult =
         result -> {
-          parameters.add(
-              TextFormat.parse(call.resultType(), result == null ? null : result.toString()));
+          parameters.add(vectorOf(call.resultType(), result));
           return goOn(calls);
         };
     Vector[] arguments = evaluate(call.arguments());
@@ -77,6 +78,8 @@ final class SessionCalls {
       case RELEASE_EPOCH -> Pending.after(cluster.release(number(arguments[0])), withResult::apply);
       case WAIT_FOR_OFFSET ->
           Pending.afterCancellable(waitForOffset(arguments), _ -> withResult.apply(true));
+      case BACKUP_ORIGIN -> withResult.apply(planning.snapshot().origin());
+      case BACKUP_PAGE -> Pending.afterCancellable(backupPage(arguments), withResult::apply);
       case CURRENT_SETTING -> withResult.apply(setting(Setting.named(text(arguments[0]))));
       case ADD_NODES, DRAIN_NODES, REMOVE_NODES, REPLACE_NODE, SET_COORDINATORS ->
           Pending.after(administer(call.kind(), arguments), withResult::apply);
@@ -90,6 +93,26 @@ final class SessionCalls {
       }
       case VERSION -> withResult.apply("PostgreSQL " + setting(Setting.SERVER_VERSION));
     };
+  }
+
+  private static Vector vectorOf(SqlType type, @Nullable Object result) {
+    if (result instanceof byte[] bytes) {
+      BytesVector vector = new BytesVector();
+      vector.add(bytes);
+      return vector;
+    }
+    return TextFormat.parse(type, result == null ? null : result.toString());
+  }
+
+  private CompletableFuture<byte[]> backupPage(Vector[] arguments) {
+    int shard = (int) number(arguments[0]);
+    if (shard < 0 || shard >= planning.snapshot().shardCount()) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "there is no shard " + shard);
+    }
+    planning.holdEpoch();
+    return planning
+        .snapshot()
+        .read(shard, BackupPages.request(((BytesVector) arguments[1]).bytes(0)), true);
   }
 
   private CompletableFuture<Void> pin() {

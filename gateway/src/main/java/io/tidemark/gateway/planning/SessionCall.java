@@ -29,6 +29,8 @@ public record SessionCall(Kind kind, PreparedQuery arguments, SqlType resultType
     REMOVE_NODES,
     REPLACE_NODE,
     SET_COORDINATORS,
+    BACKUP_ORIGIN,
+    BACKUP_PAGE,
     CURRENT_SETTING,
     SET_CONFIG,
     CURRENT_USER,

@@ -1,6 +1,7 @@
 package io.tidemark.gateway.wire;
 
 import io.netty.channel.EventLoop;
+import io.prometheus.metrics.model.snapshots.Unit;
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.session.Session;
@@ -42,11 +43,15 @@ final class Conversation implements AutoCloseable {
 
   private boolean terminated;
 
+  /** When the request in hand was first read, or 0 between requests. */
+  private long beganNanos;
+
   Conversation(Client client, EventLoop loop) {
     this.client = client;
     this.loop = loop;
     session = client.session();
     extended = new ExtendedQuery(client);
+    Metrics.SESSIONS.inc();
   }
 
   /** Returns whether a message is being handled. */
@@ -113,6 +118,10 @@ final class Conversation implements AutoCloseable {
     if (session.status() != Session.Status.IN_BLOCK) {
       extended.closePortals();
     }
+    if (beganNanos != 0) {
+      Metrics.REQUESTS.observe(Unit.nanosToSeconds(System.nanoTime() - beganNanos));
+      beganNanos = 0;
+    }
     session.ready();
     reportSettings();
     client.out().readyForQuery(session.status());
@@ -123,12 +132,16 @@ final class Conversation implements AutoCloseable {
     abandonTask();
     extended.closePortals();
     session.close();
+    Metrics.SESSIONS.dec();
   }
 
   private boolean step() {
     if (task == null) {
       if (client.in().nextType() == Inbox.NONE || !client.out().hasRoom()) {
         return false;
+      }
+      if (beganNanos == 0) {
+        beganNanos = System.nanoTime();
       }
       type = client.in().nextType();
       dispatch(client.in().take());

@@ -245,6 +245,7 @@ final class Outbox {
   }
 
   void error(String severity, SqlException error, @Nullable String detail) {
+    Metrics.ERRORS.labelValues(error.state().code()).inc();
     begin('E');
     field('S', severity);
     field('V', severity);

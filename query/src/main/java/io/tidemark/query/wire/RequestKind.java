@@ -10,7 +10,8 @@ public enum RequestKind {
   SCAN_PAGE(3),
   READ_CHANGED(16),
   CHANGE_ROWS(4),
-  RUN_STATEMENT(5);
+  RUN_STATEMENT(5),
+  BACKUP_PAGE(6);
 
   private final int tag;
 

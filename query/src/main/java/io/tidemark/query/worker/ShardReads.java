@@ -2,6 +2,7 @@ package io.tidemark.query.worker;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.tidemark.query.BackupPages;
 import io.tidemark.query.operator.Spares;
 import io.tidemark.query.planning.FragmentPlan;
 import io.tidemark.query.read.Fragment;
@@ -45,6 +46,7 @@ public final class ShardReads {
         Spares<PageRunner> spares = runners.get(ByteBuffer.wrap(page.fragment()));
         yield spares.take().run(page, shard, spares::giveBack);
       }
+      case BACKUP_PAGE -> BackupPages.serve(in, shard);
       case CHANGE_ROWS, RUN_STATEMENT ->
           throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a write was sent as a read");
     };

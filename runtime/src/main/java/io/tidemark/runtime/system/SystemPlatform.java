@@ -15,8 +15,10 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,6 +73,7 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   private final Clock clock = new SystemClock();
   private final SecureRandom seeds = new SecureRandom();
   private final Queue<ThreadLoop> loops = new ConcurrentLinkedQueue<>();
+  private final Queue<Supplier<CompletableFuture<String>>> probes = new ConcurrentLinkedQueue<>();
   private final Consumer<Throwable> onHalt;
   private final DataFolder folder;
   private final NettyNetwork network;
@@ -157,6 +160,16 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   @Override
   public RandomGenerator newRandom() {
     return new SplittableRandom(seeds.nextLong());
+  }
+
+  @Override
+  public void offerProbe(Loop loop, Supplier<String> obstacle) {
+    probes.add(() -> CompletableFuture.supplyAsync(obstacle, loop));
+  }
+
+  /** Asks every role what keeps it from its work. One whose loop is stuck never answers. */
+  public List<CompletableFuture<String>> probe() {
+    return probes.stream().map(Supplier::get).toList();
   }
 
   @Override

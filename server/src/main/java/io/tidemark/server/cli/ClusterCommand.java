@@ -1,5 +1,7 @@
 package io.tidemark.server.cli;
 
+import io.tidemark.server.backup.BackupFolder;
+import io.tidemark.server.backup.Restore;
 import io.tidemark.server.local.ClusterDescription;
 import io.tidemark.server.local.ClusterFolder;
 import io.tidemark.server.local.CommandFailure;
@@ -11,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +87,12 @@ final class ClusterCommand {
     @Nullable Path credentials;
 
     @Option(
+        names = "--restore",
+        paramLabel = "DIR",
+        description = "Starts a new cluster from this backup.")
+    @Nullable Path restore;
+
+    @Option(
         names = "--timeout",
         paramLabel = "SECONDS",
         converter = Positive.class,
@@ -96,19 +105,27 @@ final class ClusterCommand {
       try (Closeable _ = folder.lock()) {
         ClusterDescription cluster;
         if (folder.holdsCluster()) {
+          if (restore != null) {
+            throw new CommandFailure(where.dir + " holds a cluster; --restore needs a new folder");
+          }
           cluster = updated(folder.description());
           folder.describe(cluster);
         } else {
-          cluster = fresh();
-          folder.create(cluster);
+          Optional<Restore> backup =
+              Optional.ofNullable(restore).map(BackupFolder::new).map(Restore::new);
+          backup.ifPresent(found -> checkUnchanged("--shards", shards, found.origin().shards()));
+          cluster = fresh(backup.map(found -> found.origin().shards()).orElse(shards));
+          folder.create(
+              cluster, () -> backup.ifPresent(found -> cluster.restore(found, where.dir)));
         }
         folder.startMissingNodes(Duration.ofSeconds(timeoutSeconds));
         System.out.println("The cluster is up. Connect with: " + cluster.psqlCommand());
+        System.out.println("Its console is at " + cluster.consoleUrl());
       }
       return 0;
     }
 
-    private ClusterDescription fresh() {
+    private ClusterDescription fresh(@Nullable Integer shardCount) {
       int count = Objects.requireNonNullElse(nodes, ClusterDescription.DEFAULT_NODES);
       long share = Math.max(MemorySize.LEAST_BYTES, MemorySize.halfOfThisMachine() / count);
       return new ClusterDescription(
@@ -116,7 +133,7 @@ final class ClusterCommand {
           count,
           Objects.requireNonNullElse(basePort, ClusterDescription.DEFAULT_BASE_PORT),
           Objects.requireNonNullElse(memoryBytes, share),
-          Objects.requireNonNullElse(shards, ClusterDescription.defaultShards(count)),
+          Objects.requireNonNullElse(shardCount, ClusterDescription.defaultShards(count)),
           credentialsOr(null));
     }
 

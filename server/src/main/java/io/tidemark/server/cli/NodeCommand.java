@@ -2,6 +2,8 @@ package io.tidemark.server.cli;
 
 import io.tidemark.protocol.Grid;
 import io.tidemark.protocol.Role;
+import io.tidemark.server.backup.BackupFolder;
+import io.tidemark.server.backup.Restore;
 import io.tidemark.server.credentials.Credentials;
 import io.tidemark.server.local.ClusterDescription;
 import io.tidemark.server.local.ClusterFolder;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -86,6 +89,13 @@ final class NodeCommand implements Callable<Integer> {
   HostAndPort sql;
 
   @Option(
+      names = "--http",
+      paramLabel = "[HOST:]PORT",
+      converter = HostAndPort.Converter.class,
+      description = "Where to serve probes, metrics and the console. Default: nowhere.")
+  @Nullable HostAndPort http;
+
+  @Option(
       names = "--credentials",
       defaultValue = "${env:TIDEMARK_CREDENTIALS}",
       paramLabel = "DIR",
@@ -120,6 +130,20 @@ final class NodeCommand implements Callable<Integer> {
       names = "--create-cluster",
       description = "Starts a new cluster. Give it to each coordinator, on its first start only.")
   boolean createCluster;
+
+  @Option(
+      names = "--restore",
+      paramLabel = "DIR",
+      description =
+          "Loads a backup. Give it to each node of a new cluster, on its first start only.")
+  @Nullable Path restore;
+
+  @Option(
+      names = "--share",
+      paramLabel = "I/N",
+      converter = Share.Converter.class,
+      description = "With --restore: this is worker I of N. Default: 1/1.")
+  Share share = new Share(1, 1);
 
   @Option(
       names = "--lost-coordinators",
@@ -165,11 +189,16 @@ final class NodeCommand implements Callable<Integer> {
 
   Node start() {
     NodeConfig config = config();
+    if (createCluster || restore != null) {
+      checkIsNew(config);
+    }
+    if (restore != null) {
+      Node.restore(config, new Restore(new BackupFolder(restore)), share.number() - 1, share.of());
+    }
     if (createCluster) {
-      checkCanCreate(config);
       Node.format(config);
     }
-    return Node.start(config);
+    return Node.start(config, Optional.ofNullable(http).map(HostAndPort::resolve));
   }
 
   private NodeConfig config() {
@@ -207,15 +236,16 @@ final class NodeCommand implements Callable<Integer> {
     return EnumSet.copyOf(roles);
   }
 
-  private static void checkCanCreate(NodeConfig config) {
-    if (!config.roles().contains(Role.COORDINATOR)) {
+  private void checkIsNew(NodeConfig config) {
+    if (createCluster && !config.roles().contains(Role.COORDINATOR)) {
       throw new CommandFailure("--create-cluster is for coordinators");
     }
     // Refused rather than ignored: left in a start script, the option would turn the loss of a
     // disk into a second, empty cluster.
     if (ClusterFolder.holdsFiles(config.dataDir())) {
       throw new CommandFailure(
-          config.dataDir() + " is not empty. To restart a node, leave out --create-cluster.");
+          config.dataDir()
+              + " is not empty. To restart a node, leave out --create-cluster and --restore.");
     }
   }
 

@@ -13,7 +13,8 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       NodeCommand.class,
       PrepareCommand.class,
-      CredentialsCommand.class
+      CredentialsCommand.class,
+      BackupCommand.class
     },
     footer = {
       "  bench    Runs a benchmark that checks its answers.",

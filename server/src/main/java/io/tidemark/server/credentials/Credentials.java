@@ -1,5 +1,8 @@
 package io.tidemark.server.credentials;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.tidemark.gateway.auth.Security;
 import io.tidemark.plan.Password;
 import io.tidemark.runtime.net.PeerTls;
@@ -16,6 +19,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 
 /** A folder of credentials. Every node of a cluster has a copy. */
 public record Credentials(Path folder) {
@@ -73,11 +77,22 @@ public record Credentials(Path folder) {
     return read(SERVER_KEY, _ -> Security.of(serverKey(), serverChain(), password));
   }
 
-  public PrivateKey serverKey() {
+  public SSLContext https() {
+    return read(
+        SERVER_KEY,
+        _ ->
+            ((JdkSslContext)
+                    SslContextBuilder.forServer(serverKey(), serverChain())
+                        .sslProvider(SslProvider.JDK)
+                        .build())
+                .context());
+  }
+
+  private PrivateKey serverKey() {
     return read(SERVER_KEY, file -> SelfSigned.parseKey(Files.readString(file)));
   }
 
-  public X509Certificate[] serverChain() {
+  private X509Certificate[] serverChain() {
     return read(
         SERVER_CERTIFICATE,
         file -> {

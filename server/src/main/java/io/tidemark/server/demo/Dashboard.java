@@ -81,6 +81,7 @@ final class Dashboard {
           "No figures from %s: %s%n".formatted(nodes.get(gateway).name(), e.getMessage()));
       gateway = (gateway + 1) % nodes.size();
     }
+    screen.append("\nThe console is at ").append(cluster.consoleUrl());
     screen.append("\nQuery it yourself (Ctrl-C here ends the demo):\n  ");
     screen.append(cluster.psqlCommand()).append(" -c 'SELECT * FROM top_sellers LIMIT 5'");
     System.out.println(screen);

@@ -2,7 +2,9 @@ package io.tidemark.server.local;
 
 import io.tidemark.protocol.Grid;
 import io.tidemark.protocol.Role;
+import io.tidemark.server.backup.Restore;
 import io.tidemark.server.credentials.Credentials;
+import io.tidemark.server.node.Node;
 import io.tidemark.server.node.NodeConfig;
 import io.tidemark.types.NodeId;
 import java.net.InetAddress;
@@ -63,6 +65,20 @@ public record ClusterDescription(
 
   public String psqlCommand() {
     return "psql -h %s -p %d -U tidemark".formatted(HOST, basePort);
+  }
+
+  public String consoleUrl() {
+    return "%s://%s:%d".formatted(credentials == null ? "http" : "https", HOST, peerPort(0) + 1);
+  }
+
+  /** Fills the new nodes' folders from a backup. */
+  public void restore(Restore backup, Path folder) {
+    int share = 0;
+    for (int index = 0; index < nodes; index++) {
+      NodeConfig node = nodeConfig(index, folder);
+      Node.restore(node, backup, share, node.workers());
+      share += node.roles().contains(Role.WORKER) ? 1 : 0;
+    }
   }
 
   int sqlPort(int index) {

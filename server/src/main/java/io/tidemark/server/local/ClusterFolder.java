@@ -70,8 +70,12 @@ public final class ClusterFolder {
     Files.move(draft, descriptionFile, StandardCopyOption.ATOMIC_MOVE);
   }
 
-  /** Prepares the coordinators of a new cluster. */
-  public void create(ClusterDescription cluster) throws IOException, InterruptedException {
+  /**
+   * Prepares a new cluster. It exists only once {@code fill} has put its data into the nodes'
+   * folders.
+   */
+  public void create(ClusterDescription cluster, Runnable fill)
+      throws IOException, InterruptedException {
     List<NodeProcess> nodes = nodes(cluster);
     for (NodeProcess node : nodes) {
       if (holdsFiles(node.config().dataDir())) {
@@ -86,6 +90,7 @@ public final class ClusterFolder {
         Node.format(node.config());
       }
     }
+    fill.run();
     describe(cluster);
   }
 

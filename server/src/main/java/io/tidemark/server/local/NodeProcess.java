@@ -63,7 +63,7 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
   void checkPortsAreFree() throws InterruptedException {
     // A process that was just killed keeps its sockets until its memory is returned.
     long start = System.nanoTime();
-    for (int port : List.of(sqlPort(), peerPort)) {
+    for (int port : List.of(sqlPort(), peerPort, peerPort + 1)) {
       while (!isFree(port)) {
         if (System.nanoTime() - start > PORT_RELEASE.toNanos()) {
           throw new CommandFailure(
@@ -90,6 +90,9 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
     command.add("node");
     command.addAll(identity());
     command.addAll(settings());
+    if (servesSql()) {
+      command.add("--http=" + (peerPort + 1));
+    }
     if (config.credentials() != null) {
       command.add("--credentials=" + config.credentials().folder());
     }

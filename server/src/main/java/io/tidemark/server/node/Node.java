@@ -1,11 +1,18 @@
 package io.tidemark.server.node;
 
+import io.tidemark.client.Cluster;
 import io.tidemark.connectors.StandardConnectors;
 import io.tidemark.consensus.ReplicatedLogs;
+import io.tidemark.coordinator.OriginFile;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.GatewayLimits;
 import io.tidemark.protocol.Role;
 import io.tidemark.runtime.system.SystemPlatform;
+import io.tidemark.server.backup.Restore;
+import io.tidemark.server.http.HttpPort;
+import io.tidemark.storage.Store;
+import io.tidemark.storage.Stores;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -18,8 +25,14 @@ public final class Node implements AutoCloseable {
   private final SystemPlatform platform;
   private final Attendance attendance;
   private final Optional<Gateway> gateway;
+  private final Optional<HttpPort> http;
 
-  private Node(SystemPlatform platform, Attendance attendance, Optional<Gateway> gateway) {
+  private Node(
+      SystemPlatform platform,
+      Attendance attendance,
+      Optional<Gateway> gateway,
+      Optional<HttpPort> http) {
+    this.http = http;
     this.platform = platform;
     this.attendance = attendance;
     this.gateway = gateway;
@@ -32,22 +45,45 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /**
+   * Fills a new node's folder from a backup: as a worker, with one of several shares, counted from
+   * 0.
+   */
+  public static void restore(NodeConfig config, Restore backup, int share, int shares) {
+    try (SystemPlatform platform = platform(config)) {
+      if (config.roles().contains(Role.COORDINATOR)) {
+        OriginFile.write(platform.disk(), backup.origin());
+      }
+      if (config.roles().contains(Role.WORKER)) {
+        try (Store store = Stores.open(platform, config.memoryBytes() / 4)) {
+          backup.load(store, share, shares);
+        }
+      }
+    }
+  }
+
   /** Starts the node. It serves queries once it has caught up with the cluster. */
-  public static Node start(NodeConfig config) {
+  public static Node start(NodeConfig config, Optional<InetSocketAddress> httpAddress) {
     SystemPlatform platform = platform(config);
     try {
       Attendance attendance = new Attendance(platform, config);
+      Optional<Cluster> client =
+          Roles.start(config, platform, new StandardConnectors(platform), attendance);
+      Optional<Gateway> gateway =
+          client.map(cluster ->
+              Gateway.start(
+                  cluster,
+                  config.sqlAddress(),
+                  GatewayLimits.of(config.lanes(), config.roles().contains(Role.WORKER)),
+                  config.credentials() == null ? null : config.credentials().security(),
+                  StandardConnectors::validate));
+      HttpPort.Sql sql =
+          client.map(cluster -> new HttpPort.Sql(cluster, config.sqlAddress())).orElse(null);
       return new Node(
           platform,
           attendance,
-          Roles.start(config, platform, new StandardConnectors(platform), attendance)
-              .map(cluster ->
-                  Gateway.start(
-                      cluster,
-                      config.sqlAddress(),
-                      GatewayLimits.of(config.lanes(), config.roles().contains(Role.WORKER)),
-                      config.credentials() == null ? null : config.credentials().security(),
-                      StandardConnectors::validate)));
+          gateway,
+          httpAddress.map(address -> new HttpPort(address, platform, sql, config.credentials())));
     } catch (RuntimeException e) {
       platform.close();
       throw e;
@@ -75,6 +111,7 @@ public final class Node implements AutoCloseable {
   /** Stops the node. Nothing needs saving first: all that was confirmed is on disk. */
   @Override
   public void close() {
+    http.ifPresent(HttpPort::close);
     gateway.ifPresent(Gateway::close);
     platform.close();
   }

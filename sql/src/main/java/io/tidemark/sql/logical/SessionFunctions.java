@@ -30,6 +30,9 @@ public final class SessionFunctions {
               "wait_for_offset",
               new Signature(
                   List.of(SqlType.TEXT, SqlType.INTEGER, SqlType.BIGINT), SqlType.BOOLEAN)),
+          Map.entry("backup_origin", new Signature(List.of(), SqlType.BYTEA)),
+          Map.entry(
+              "backup_page", new Signature(List.of(SqlType.INTEGER, SqlType.BYTEA), SqlType.BYTEA)),
           Map.entry("add_nodes", ON_NODES),
           Map.entry("drain_nodes", ON_NODES),
           Map.entry("remove_nodes", ON_NODES),

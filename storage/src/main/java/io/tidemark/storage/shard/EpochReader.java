@@ -10,6 +10,7 @@ import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,16 @@ class EpochReader implements ShardReader {
   @Override
   public ShardReader inMemory() {
     return new EpochReader(tables, epoch, false);
+  }
+
+  @Override
+  public List<TableId> tables() {
+    long ticket = tables.beginRead(epoch, mayBlock);
+    try {
+      return tables.all().stream().map(table -> table.id).toList();
+    } finally {
+      tables.endRead(ticket);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.systemtests.operations;
 
+import static io.tidemark.systemtests.operations.Sql.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,11 +16,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -39,19 +36,17 @@ class SecurityTest {
   private static final String READER_PASSWORD = "a s3cret";
 
   @TempDir static Path dir;
+  private static SecuredCluster secured;
   private static String password;
   private static LocalCluster cluster;
   private static Connection administrator;
 
   @BeforeAll
   static void start() throws SQLException {
-    password = createCredentials("keys");
-    cluster =
-        LocalCluster.start(
-            dir.resolve("cluster"),
-            LocalCluster.Options.SMALL,
-            Map.of("TIDEMARK_CREDENTIALS", dir.resolve("keys").toString(), "PGPASSWORD", password));
-    administrator = connect(0, "tidemark", password);
+    secured = SecuredCluster.start(dir);
+    cluster = secured.nodes();
+    password = secured.password();
+    administrator = secured.connect(0, "tidemark", password);
     run(administrator, "CREATE TABLE stock (item BIGINT PRIMARY KEY, units BIGINT)");
     run(
         administrator,
@@ -84,7 +79,7 @@ class SecurityTest {
             "-c",
             "SELECT current_user",
             "host=localhost port=%d user=reader dbname=tidemark sslmode=verify-full sslrootcert=%s channel_binding=require"
-                .formatted(cluster.sqlPort(1), dir.resolve("keys/server.crt")));
+                .formatted(cluster.sqlPort(1), secured.certificate()));
     psql.environment().put("PGPASSWORD", READER_PASSWORD);
 
     assertThat(Commands.run(psql).checkedOutput()).isEqualTo("reader\n");
@@ -93,7 +88,7 @@ class SecurityTest {
   @ParameterizedTest
   @ValueSource(strings = {"tidemark", "reader", "nobody"})
   void wrongPasswordAndUnknownUserLookAlike(String user) {
-    assertThatThrownBy(() -> connect(1, user, "guess"))
+    assertThatThrownBy(() -> secured.connect(1, user, "guess"))
         .hasMessageContaining("password authentication failed for user \"%s\"".formatted(user));
   }
 
@@ -112,7 +107,7 @@ class SecurityTest {
         "BEGIN READ WRITE; DROP MATERIALIZED VIEW by_item; COMMIT"
       })
   void readerChangesNothing(String sql) throws SQLException {
-    try (Connection reader = connect(2, "reader", READER_PASSWORD)) {
+    try (Connection reader = secured.connect(2, "reader", READER_PASSWORD)) {
       assertThat(run(reader, "SELECT count(*) FROM by_item")).isEqualTo("20000");
       assertFails("42501", () -> run(reader, sql));
     }
@@ -122,15 +117,15 @@ class SecurityTest {
   void changesOfAUserReachItsOpenSessionsEvenUnderAPin() throws SQLException {
     run(administrator, "CREATE ROLE ada WITH LOGIN SUPERUSER PASSWORD 'first s3cret'");
     assertFails("42710", () -> run(administrator, "CREATE USER ada"));
-    try (Connection ada = connect(1, "ada", "first s3cret")) {
+    try (Connection ada = secured.connect(1, "ada", "first s3cret")) {
       run(ada, "CREATE TABLE notes (line TEXT)");
       String pin = run(ada, "SELECT pin_epoch()");
 
       run(administrator, "ALTER USER ada NOSUPERUSER");
       assertFails("42501", () -> run(ada, "DROP TABLE notes"));
       run(ada, "ALTER USER ada PASSWORD 'second s3cret'");
-      assertFails("28P01", () -> connect(2, "ada", "first s3cret"));
-      connect(2, "ada", "second s3cret").close();
+      assertFails("28P01", () -> secured.connect(2, "ada", "first s3cret"));
+      secured.connect(2, "ada", "second s3cret").close();
 
       run(ada, "SET read_epoch = " + pin);
       run(administrator, "DROP USER ada");
@@ -183,7 +178,7 @@ class SecurityTest {
             "--listen=" + FreePorts.range(1),
             "--coordinators=node1=127.0.0.1:" + (cluster.sqlPort(0) + 1));
     if (hasOthers) {
-      createCredentials("other-keys");
+      SecuredCluster.createCredentials(dir.resolve("other-keys"));
       start.command().add("--credentials=" + dir.resolve("other-keys"));
     }
     Process stranger =
@@ -201,31 +196,6 @@ class SecurityTest {
       assertThat(run(administrator, "SELECT count(*) FROM tidemark.nodes")).isEqualTo("3");
     } finally {
       stranger.destroyForcibly().waitFor();
-    }
-  }
-
-  private static String createCredentials(String folder) {
-    return Commands.run(Commands.tidemark("credentials", "--dir=" + dir.resolve(folder)))
-        .checkedOutput()
-        .strip();
-  }
-
-  private static Connection connect(int node, String user, String secret) throws SQLException {
-    return DriverManager.getConnection(
-        "jdbc:postgresql://127.0.0.1:%d/tidemark?sslmode=verify-full&sslrootcert=%s"
-            .formatted(cluster.sqlPort(node), dir.resolve("keys/server.crt")),
-        user,
-        secret);
-  }
-
-  /** Returns the first value of the result, if there is one. */
-  private static String run(Connection connection, String sql) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      if (!statement.execute(sql)) {
-        return "";
-      }
-      ResultSet rows = statement.getResultSet();
-      return rows.next() ? rows.getString(1) : "";
     }
   }
 

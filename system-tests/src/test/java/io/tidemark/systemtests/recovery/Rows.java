@@ -8,11 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Reads results as text. */
-final class Rows {
+public final class Rows {
   private Rows() {}
 
   /** Returns the rows as the server wrote them, sorted. */
-  static List<String> of(Connection connection, String query) throws SQLException {
+  public static List<String> of(Connection connection, String query) throws SQLException {
     List<String> rows = new ArrayList<>();
     try (Statement sql = connection.createStatement();
         ResultSet result = sql.executeQuery(query)) {

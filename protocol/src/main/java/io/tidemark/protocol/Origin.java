@@ -1,0 +1,30 @@
+package io.tidemark.protocol;
+
+import io.tidemark.plan.Build;
+import io.tidemark.plan.Catalog;
+import io.tidemark.types.Stamp;
+import java.util.Collections;
+
+/** All that coordinators need of one epoch, so that a new cluster can go on from it. */
+public record Origin(int shards, CommittedEpoch epoch, Catalog catalog) {
+  /**
+   * Returns this as a new cluster's state before its first generation. Unfinished builds are left
+   * out, as the clients that asked for them are.
+   */
+  public Origin restoredAs(long epochNumber) {
+    Catalog published = catalog.removing(catalog.builds().stream().map(Build::id).toList());
+    return new Origin(
+        shards,
+        new CommittedEpoch(
+            new Stamp(Stamp.ORIGIN.generation(), epochNumber),
+            epoch.timeMicros(),
+            epoch.wallMillis(),
+            published.version(),
+            epoch.sources(),
+            Collections.emptySortedMap(),
+            epoch.errors().stream()
+                .filter(error -> published.find(error.view()).isPresent())
+                .toList()),
+        published);
+  }
+}

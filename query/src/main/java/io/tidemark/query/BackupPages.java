@@ -1,0 +1,100 @@
+package io.tidemark.query;
+
+import io.tidemark.query.wire.RequestKind;
+import io.tidemark.query.wire.WireReader;
+import io.tidemark.query.wire.WireWriter;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All of a shard's tables, operators' state included, in pages. A page holds the position of the
+ * next, a table, keys and values. Positions depend on the rows alone, so any copy can go on from
+ * one.
+ */
+public final class BackupPages {
+  private static final int PAGE_BYTES = 256 << 10;
+  private static final int ROWS_PER_SCAN = 128;
+  private static final Comparator<TableId> ORDER =
+      Comparator.comparing(TableId::relation)
+          .thenComparingInt(TableId::part)
+          .thenComparing(TableId::ordered);
+  private static final TableId FIRST = new TableId(new RelationId(0), Integer.MIN_VALUE, false);
+
+  private BackupPages() {}
+
+  /** Asks for the page at a position, which is empty for the first. */
+  public static byte[] request(byte[] position) {
+    return RequestKind.BACKUP_PAGE
+        .begin()
+        .writeBytes(position.length == 0 ? position(FIRST, null) : position)
+        .toBytes();
+  }
+
+  /** Returns the position of the page after this one, or null if it is the last. */
+  public static byte @Nullable [] next(byte[] page) {
+    return new WireReader(page).readOptionalBytes();
+  }
+
+  /** Puts a page's rows into a shard. */
+  public static void load(byte[] page, ShardWriter shard) {
+    WireReader in = new WireReader(page);
+    var _ = in.readOptionalBytes();
+    TableId table = readTable(in);
+    BytesVector keys = new BytesVector();
+    BytesVector values = new BytesVector();
+    in.readVector(keys);
+    in.readVector(values);
+    if (keys.size > 0) {
+      shard.put(table, keys, values);
+    }
+  }
+
+  public static byte[] serve(WireReader request, ShardReader shard) {
+    WireReader position = new WireReader(request.readBytes());
+    TableId table = readTable(position);
+    byte[] after = position.readOptionalBytes();
+    BytesVector keys = new BytesVector();
+    BytesVector values = new BytesVector();
+    long bytes = 0;
+    int scanned;
+    do {
+      scanned = shard.scan(table, KeyRange.ALL, after, ROWS_PER_SCAN, keys, values);
+      for (int row = keys.size - scanned; row < keys.size; row++) {
+        bytes += 2 + keys.lengths[row] + values.lengths[row];
+      }
+      after = scanned == 0 ? after : keys.bytes(keys.size - 1);
+    } while (scanned == ROWS_PER_SCAN && bytes < PAGE_BYTES);
+    byte[] next =
+        scanned == ROWS_PER_SCAN
+            ? position(table, after)
+            : shard.tables().stream()
+                .filter(other -> ORDER.compare(other, table) > 0)
+                .min(ORDER)
+                .map(other -> position(other, null))
+                .orElse(null);
+    return writeTable(new WireWriter().writeBytes(next), table)
+        .writeVector(keys, 0)
+        .writeVector(values, 0)
+        .toBytes();
+  }
+
+  private static byte[] position(TableId table, byte @Nullable [] after) {
+    return writeTable(new WireWriter(), table).writeBytes(after).toBytes();
+  }
+
+  private static WireWriter writeTable(WireWriter out, TableId table) {
+    return out.writeLong(table.relation().value())
+        .writeLong(table.part())
+        .writeBoolean(table.ordered());
+  }
+
+  private static TableId readTable(WireReader in) {
+    return new TableId(new RelationId(in.readInt()), in.readInt(), in.readBoolean());
+  }
+}
