@@ -46,6 +46,10 @@ class HomesTest {
     assertApart(doubled, sites(12, 1, 3), 3);
     assertThat(loads(doubled)).hasSize(12).containsOnly(64L);
     assertThat(loads(halved)).hasSize(6).containsOnly(128L);
+    List<NodeId> leaders =
+        Leaders.choose(before.stream().map(List::getFirst).toList(), doubled, _ -> 100, _ -> 1);
+    assertThat(loads(List.of(leaders))).hasSize(12).containsOnly(21L, 22L);
+    assertThat(Leaders.choose(leaders, doubled, _ -> 100, _ -> 1)).isEqualTo(leaders);
     assertThat(moved(before, doubled)).isEqualTo(384);
     assertThat(moved(doubled, halved)).isEqualTo(384);
   }
@@ -72,7 +76,7 @@ class HomesTest {
     assertApart(homes, sites, 3);
     assertThat(loads(homes)).hasSize(1000).containsOnly(12L, 13L);
     assertThat(homes.stream().distinct().count()).isLessThan(1500);
-    assertThat(loads(List.of(leaders))).hasSize(1000).allMatch(led -> led <= 6);
+    assertThat(loads(List.of(leaders))).hasSize(1000).containsOnly(4L, 5L);
     assertThat(moved(homes, Homes.spread(homes, sites(990, 10, 4)))).isLessThan(140);
   }
 
