@@ -23,9 +23,9 @@ import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 
 /** The HTTP port of a cluster with credentials, as a browser and as monitoring see it. */
-@Timeout(180)
+@Timeout(90)
 class ConsoleTest {
-  private static final String MARKUP = "<img src=x onerror=alert(1)>";
+  private static final String MARKUP = "<img src=x onerror=f()>";
 
   @TempDir static Path dir;
   private static SecuredCluster cluster;
