@@ -1,5 +1,7 @@
 package io.tidemark.storage.memory;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Arrays;
 
 /**
@@ -14,6 +16,10 @@ public final class Tape {
   private final Memory memory;
   private long[] addresses = new long[2];
   private long[] sizes = new long[2];
+
+  /** Full-sized blocks of the last trim. A steady load takes them again before the next. */
+  private final Deque<Long> spares = new ArrayDeque<>(0);
+
   private int blocks;
   private long firstBlock;
   private long end;
@@ -68,9 +74,15 @@ public final class Tape {
     if (count <= 0) {
       return;
     }
+    while (!spares.isEmpty()) {
+      release(spares.pop(), MAX_BLOCK_BYTES);
+    }
     for (int i = 0; i < count; i++) {
-      memory.free(addresses[i], sizes[i]);
-      heldBytes -= sizes[i];
+      if (sizes[i] == MAX_BLOCK_BYTES && count < blocks) {
+        spares.push(addresses[i]);
+      } else {
+        release(addresses[i], sizes[i]);
+      }
     }
     blocks -= count;
     firstBlock += count;
@@ -98,15 +110,24 @@ public final class Tape {
     return Math.min(bytes, room);
   }
 
+  private void release(long address, long bytes) {
+    memory.free(address, bytes);
+    heldBytes -= bytes;
+  }
+
   private void addBlock(int bytes) {
     if (blocks == addresses.length) {
       addresses = Arrays.copyOf(addresses, blocks * 2);
       sizes = Arrays.copyOf(sizes, blocks * 2);
     }
     long size = Memory.blockBytes(Math.max(bytes, Math.min(heldBytes / 4, MAX_BLOCK_BYTES)));
-    addresses[blocks] = memory.allocate(size);
+    if (size == MAX_BLOCK_BYTES && !spares.isEmpty()) {
+      addresses[blocks] = spares.pop();
+    } else {
+      addresses[blocks] = memory.allocate(size);
+      heldBytes += size;
+    }
     sizes[blocks] = size;
-    heldBytes += size;
     end = (firstBlock + blocks++) << OFFSET_BITS;
     lastBlockEnd = end + Math.min(size, MAX_BLOCK_BYTES);
     lastBlockShift = address(end) - end;
