@@ -2,6 +2,7 @@ package io.tidemark.runtime;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * A folder of files. Calls block, are safe from any thread, and throw {@link UncheckedIOException}.
@@ -59,6 +60,13 @@ public interface Disk {
 
     /** Fills the buffer from the position on, and throws if the file ends first. */
     void read(long position, ByteBuffer into);
+
+    /**
+     * Says that reads will follow, so that a disk can work on all of them at once.
+     *
+     * @param ranges a start and an end for each. It is asked only if that seems to pay.
+     */
+    default void expectReads(Supplier<long[]> ranges) {}
 
     void truncate(long size);
 

@@ -80,7 +80,8 @@ public final class Linux {
     return find(function, FunctionDescriptor.of(JAVA_INT, JAVA_INT));
   }
 
-  private static @Nullable MethodHandle find(
+  /** Returns a function of the C library, or null if this is not Linux. */
+  public static @Nullable MethodHandle find(
       String function, FunctionDescriptor signature, Linker.Option... options) {
     if (!"Linux".equals(System.getProperty("os.name"))) {
       return null;

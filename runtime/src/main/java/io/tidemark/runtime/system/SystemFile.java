@@ -5,6 +5,7 @@ import java.io.EOFException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 
 /** An open file of the file system. */
 final class SystemFile implements Disk.File {
@@ -43,6 +44,8 @@ final class SystemFile implements Disk.File {
 
   @Override
   public void read(long position, ByteBuffer into) {
+    int bytes = into.remaining();
+    long startNanos = System.nanoTime();
     Io.run(
         "read",
         path,
@@ -57,6 +60,12 @@ final class SystemFile implements Disk.File {
             next += read;
           }
         });
+    ReadAhead.noteRead(bytes, startNanos);
+  }
+
+  @Override
+  public void expectReads(Supplier<long[]> ranges) {
+    ReadAhead.start(path, ranges);
   }
 
   @Override

@@ -1,8 +1,8 @@
 package io.tidemark.storage.memory;
 
 import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Arrays;
+import java.util.Deque;
 
 /**
  * Memory that is taken at one end and freed from the other. A record never moves, and its position

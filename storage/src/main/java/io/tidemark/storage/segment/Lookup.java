@@ -4,6 +4,7 @@ import io.tidemark.storage.TableId;
 import io.tidemark.storage.table.Key;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.BytesVector;
+import java.util.Arrays;
 
 /**
  * Finds keys of one table in a stack, as one epoch sees them.
@@ -11,6 +12,8 @@ import io.tidemark.types.BytesVector;
  * @param mayBlock whether to read the disk, or else to throw {@link NotInMemory}
  */
 public record Lookup(Stack stack, TableId table, long epoch, boolean mayBlock) {
+  private static final int NO_ENTRY = -1;
+
   /**
    * Sets the values of some keys, or makes them NULL.
    *
@@ -24,7 +27,7 @@ public record Lookup(Stack stack, TableId table, long epoch, boolean mayBlock) {
     for (int i = 0; i < count; i++) {
       hashes[i] = key.set(keys, wanted[i]).hash();
     }
-    boolean[] mayHold = new boolean[count];
+    int[] entries = new int[count];
     for (Segment segment : stack.segments()) {
       PartIndex index = segment.indexOf(table);
       if (index == null || epoch <= segment.directory.after()) {
@@ -32,13 +35,28 @@ public record Lookup(Stack stack, TableId table, long epoch, boolean mayBlock) {
       }
       // A pass of its own lets the filter's cache misses overlap.
       for (int i = 0; i < count; i++) {
-        mayHold[i] = index.mayHold(hashes[i]);
+        entries[i] = index.mayHold(hashes[i]) ? 0 : NO_ENTRY;
+      }
+      for (int i = 0; i < count; i++) {
+        if (entries[i] != NO_ENTRY) {
+          entries[i] = index.entryOf(key.set(keys, wanted[i]));
+        }
+      }
+      if (mayBlock && count > 1) {
+        int known = count;
+        segment.file.expectReads(() -> rangesOf(index, entries, known));
       }
       BlockReader blocks = new BlockReader(segment, mayBlock);
       int left = 0;
       for (int i = 0; i < count; i++) {
-        if (!mayHold[i]
-            || !read(blocks, index, key.set(keys, wanted[i]), values, firstValue + wanted[i])) {
+        if (entries[i] == NO_ENTRY
+            || !read(
+                blocks,
+                index,
+                entries[i],
+                key.set(keys, wanted[i]),
+                values,
+                firstValue + wanted[i])) {
           hashes[left] = hashes[i];
           wanted[left++] = wanted[i];
         }
@@ -50,9 +68,21 @@ public record Lookup(Stack stack, TableId table, long epoch, boolean mayBlock) {
     }
   }
 
+  private static long[] rangesOf(PartIndex index, int[] entries, int count) {
+    long[] ranges = new long[2 * count];
+    int size = 0;
+    for (int i = 0; i < count; i++) {
+      if (entries[i] != NO_ENTRY) {
+        ranges[size++] = index.position(entries[i]);
+        ranges[size++] = index.position(entries[i] + 1);
+      }
+    }
+    return Arrays.copyOf(ranges, size);
+  }
+
   /** Tells whether this segment settles the key's value. */
-  private boolean read(BlockReader blocks, PartIndex index, Key key, BytesVector values, int row) {
-    int entry = index.entryOf(key);
+  private boolean read(
+      BlockReader blocks, PartIndex index, int entry, Key key, BytesVector values, int row) {
     long start = index.position(entry);
     long end = index.position(entry + 1);
     Records records = new Records(blocks.seek(start, end, end - start), Directory.NOTHING_OLDER);

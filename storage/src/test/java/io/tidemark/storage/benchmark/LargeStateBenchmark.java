@@ -60,6 +60,8 @@ public final class LargeStateBenchmark {
         benchmark.readPoints("from cached files");
         dropFromCache(folder.resolve("replica"));
         benchmark.readPoints("from the disk");
+        dropFromCache(folder.resolve("leader"));
+        benchmark.updateUniformly("updates from the disk", KEYS_PER_SHARD / 2);
       }
       long start = System.nanoTime();
       try (Store replica = Stores.open(other, budget)) {
@@ -77,10 +79,11 @@ public final class LargeStateBenchmark {
         "skewed updates",
         updates,
         (from, to) -> LongStream.generate(this::drawSkewed).limit(to - from));
-    measure(
-        "uniform updates",
-        updates,
-        (from, to) -> ThreadLocalRandom.current().longs(to - from, 0, ranks));
+    updateUniformly("uniform updates", updates);
+  }
+
+  private void updateUniformly(String phase, long updates) {
+    measure(phase, updates, (from, to) -> ThreadLocalRandom.current().longs(to - from, 0, ranks));
   }
 
   private long drawSkewed() {
