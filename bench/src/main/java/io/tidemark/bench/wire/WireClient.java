@@ -2,6 +2,7 @@ package io.tidemark.bench.wire;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.channel.epoll.EpollChannelOption;
 import com.ongres.scram.common.exception.ScramException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -31,6 +32,7 @@ public final class WireClient extends ByteToMessageDecoder {
   public static final String CONNECTION_LOST = "08006";
 
   private static final int HEADER_BYTES = 5;
+  private static final int PROBE_SECONDS = 5;
 
   /** Takes the outcome of a request. */
   public interface Reply {
@@ -67,6 +69,9 @@ public final class WireClient extends ByteToMessageDecoder {
             .group(loop)
             .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.TCP_NODELAY, true)
+            // A killed server sends its reset once. If that is lost, only a probe finds out.
+            .option(ChannelOption.SO_KEEPALIVE, true)
+            .option(EpollChannelOption.TCP_KEEPIDLE, Epoll.isAvailable() ? PROBE_SECONDS : null)
             .handler(this)
             .connect(gateway.host(), gateway.port());
     channel = connecting.channel();
