@@ -1,5 +1,6 @@
 package io.tidemark.gateway.admission;
 
+import java.time.Duration;
 import io.netty.channel.EventLoop;
 import io.tidemark.client.Pressure;
 import io.tidemark.types.SqlException;
@@ -22,11 +23,23 @@ public final class Admission {
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
+  /** Until a loop has seen so many statements, much of their code is still being compiled. */
+  private static final long COLD_STATEMENTS = 50_000;
+
+  /** So many new connections in a row, as when another gateway has failed, are an influx. */
+  private static final int INFLUX_CONNECTIONS = 32;
+
+  private static final long INFLUX_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final EventLoop loop;
   private final Supplier<Pressure> pressure;
   private final Throttle throttle;
   private boolean watching;
   private boolean asked;
+  private long statements;
+  private int newConnections;
+  private long countedSinceNanos = System.nanoTime();
+  private long influxEndNanos = countedSinceNanos;
   private long tickedNanos;
   private long tickedCpuNanos;
 
@@ -37,7 +50,19 @@ public final class Admission {
     throttle = new Throttle(cpuBudget);
   }
 
+  public void connectionOpened() {
+    long nanos = System.nanoTime();
+    if (nanos - countedSinceNanos > INFLUX_NANOS) {
+      countedSinceNanos = nanos;
+      newConnections = 0;
+    }
+    if (++newConnections >= INFLUX_CONNECTIONS) {
+      influxEndNanos = nanos + INFLUX_NANOS;
+    }
+  }
+
   public boolean admit() {
+    statements++;
     asked = true;
     if (!watching) {
       watching = true;
@@ -55,6 +80,7 @@ public final class Admission {
   private void tick() {
     long nanos = System.nanoTime();
     long cpuNanos = THREADS.getCurrentThreadCpuTime();
+    throttle.setUnsettled(statements < COLD_STATEMENTS || nanos - influxEndNanos < 0);
     long restNanos = throttle.tick(nanos - tickedNanos, cpuNanos - tickedCpuNanos, pressure.get());
     tickedNanos = nanos;
     tickedCpuNanos = cpuNanos;

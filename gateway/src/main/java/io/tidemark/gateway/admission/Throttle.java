@@ -11,12 +11,15 @@ final class Throttle {
   static final long TICK_NANOS = Duration.ofMillis(4).toNanos();
 
   /**
-   * A query takes about three rounds of its loop: to be read, confirmed and answered. Only the
+   * A query takes three to five rounds of its loop: to be read, confirmed and answered by workers. Only the
    * loop's own CPU time counts, since refusals would not shorten a wait for the CPU.
    */
-  private static final long LONG_ROUND_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long LONG_ROUND_NANOS = Duration.ofMillis(7).toNanos();
 
-  private static final long PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long PATIENCE_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** How much longer it waits for a cause that will pass by itself. */
+  private static final int PATIENCE_FACTOR = 12;
 
   /** One long step, such as loading classes, must not use up the patience alone. */
   private static final long MOST_TROUBLE_PER_TICK_NANOS = PATIENCE_NANOS / 8;
@@ -39,6 +42,7 @@ final class Throttle {
   private double share = 1;
   private double tickets;
   private long troubledNanos;
+  private boolean unsettled;
 
   private long creditNanos = MAX_CREDIT_NANOS;
 
@@ -54,6 +58,11 @@ final class Throttle {
     }
     tickets--;
     return true;
+  }
+
+  /** Says whether long rounds have a cause that will pass, so that queries had better wait. */
+  void setUnsettled(boolean unsettled) {
+    this.unsettled = unsettled;
   }
 
   boolean isCalm() {
@@ -75,9 +84,11 @@ final class Throttle {
             ? MAX_CREDIT_NANOS
             : Math.min(creditNanos + earnedNanos, MAX_CREDIT_NANOS);
     if (pressure == Pressure.STRAINED) {
-      cutBack(elapsedNanos, LEAST_SHARE_FOR_WORKERS);
-    } else if (cpuNanos > LONG_ROUND_NANOS || creditNanos < 0) {
-      cutBack(elapsedNanos, LEAST_SHARE);
+      cutBack(elapsedNanos, LEAST_SHARE_FOR_WORKERS, 1);
+    } else if (creditNanos < 0) {
+      cutBack(elapsedNanos, LEAST_SHARE, 1);
+    } else if (cpuNanos > LONG_ROUND_NANOS) {
+      cutBack(elapsedNanos, LEAST_SHARE, unsettled ? PATIENCE_FACTOR : 1);
     } else {
       // Not back to zero: even a swamped loop is idle while it waits for a confirmation.
       troubledNanos = Math.max(0, troubledNanos - elapsedNanos);
@@ -86,11 +97,13 @@ final class Throttle {
     return (long) (Math.max(0, -creditNanos - MAX_DEBT_NANOS) / cpuBudget);
   }
 
-  private void cutBack(long elapsedNanos, double least) {
+  private void cutBack(long elapsedNanos, double least, int patienceFactor) {
     long moreNanos = Math.min(elapsedNanos, MOST_TROUBLE_PER_TICK_NANOS);
-    troubledNanos = Math.min(PATIENCE_NANOS, troubledNanos + moreNanos);
+    troubledNanos = Math.min(PATIENCE_NANOS, troubledNanos + moreNanos / patienceFactor);
     if (isRefusing() || troubledNanos == PATIENCE_NANOS) {
-      share = Math.max(Math.min(least, share + INCREASE), share * DECREASE);
+      // By time, since ticks grow rarer as the queue grows.
+      double fall = Math.pow(DECREASE, (double) moreNanos / (2 * TICK_NANOS));
+      share = Math.max(Math.min(least, share + INCREASE), share * fall);
     }
   }
 }

@@ -40,7 +40,7 @@ public final class Rounds implements Executor {
 
   private volatile @Nullable Thread resting;
   private @Nullable Batch gathering;
-  private boolean serving;
+  
 
   public Rounds(Cluster cluster, EventLoop loop, Turns turns) {
     this.cluster = cluster;
@@ -60,13 +60,10 @@ public final class Rounds implements Executor {
     }
   }
 
-  /** Sends what has been written to a channel: at once, or with the other answers of a round. */
+  /** Sends what has been written to a channel, along with the round's other answers. */
   public void flush(Channel channel) {
-    if (!serving) {
-      channel.flush();
-      return;
-    }
     unflushed.add(channel);
+    runSoon();
   }
 
   Pace pace() {
@@ -98,7 +95,7 @@ public final class Rounds implements Executor {
       } while (restUntil(untilNanos));
     } finally {
       due.set(false);
-      if (gathering != null || !ready.isEmpty()) {
+      if (gathering != null || !ready.isEmpty() || !unflushed.isEmpty()) {
         runSoon();
       }
     }
@@ -113,20 +110,14 @@ public final class Rounds implements Executor {
   }
 
   private void serve() {
-    if (ready.isEmpty()) {
-      return;
-    }
-    serving = true;
-    try {
+    if (!ready.isEmpty()) {
       cluster.gatheringReads(() -> {
         for (Runnable task = ready.poll(); task != null; task = ready.poll()) {
           runAlone(task, Runnable::run);
         }
       });
-    } finally {
-      serving = false;
-      flushAll();
     }
+    flushAll();
   }
 
   /** Whatever befalls one session, the others of its round must still get their answers. */

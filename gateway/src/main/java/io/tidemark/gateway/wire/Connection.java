@@ -68,6 +68,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    services.admission().connectionOpened();
     startupTimeout =
         channel.eventLoop().schedule(this::close, STARTUP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     // Even a connection that says nothing counts against the limits.

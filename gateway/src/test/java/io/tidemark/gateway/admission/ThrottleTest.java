@@ -20,6 +20,16 @@ class ThrottleTest {
   }
 
   @Test
+  void anInfluxOfClientsGetsSecondsToSettle() {
+    throttle.setUnsettled(true);
+    ticks(100, 20, 20, Pressure.NONE);
+    assertThat(admittedOfThousand()).isEqualTo(1000);
+
+    ticks(100, 20, 20, Pressure.NONE);
+    assertThat(admittedOfThousand()).isEqualTo(250);
+  }
+
+  @Test
   void waitingForTheCpuRefusesNothing() {
     ticks(100, 40, 3, Pressure.NONE);
     assertThat(admittedOfThousand()).isEqualTo(1000);
