@@ -1,12 +1,12 @@
 package io.tidemark.gateway.admission;
 
-import java.time.Duration;
 import io.netty.channel.EventLoop;
 import io.tidemark.client.Pressure;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;

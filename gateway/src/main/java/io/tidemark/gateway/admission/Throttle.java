@@ -11,8 +11,8 @@ final class Throttle {
   static final long TICK_NANOS = Duration.ofMillis(4).toNanos();
 
   /**
-   * A query takes three to five rounds of its loop: to be read, confirmed and answered by workers. Only the
-   * loop's own CPU time counts, since refusals would not shorten a wait for the CPU.
+   * A query takes three to five rounds of its loop: to be read, confirmed and answered by workers.
+   * Only the loop's own CPU time counts, since refusals would not shorten a wait for the CPU.
    */
   private static final long LONG_ROUND_NANOS = Duration.ofMillis(7).toNanos();
 

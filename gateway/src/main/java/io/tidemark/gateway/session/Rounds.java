@@ -40,7 +40,6 @@ public final class Rounds implements Executor {
 
   private volatile @Nullable Thread resting;
   private @Nullable Batch gathering;
-  
 
   public Rounds(Cluster cluster, EventLoop loop, Turns turns) {
     this.cluster = cluster;
