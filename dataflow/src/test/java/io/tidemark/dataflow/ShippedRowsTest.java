@@ -22,6 +22,8 @@ class ShippedRowsTest {
           SELECT name, k, sum(x) FROM (
             SELECT name, id % 1000 AS k, n AS x FROM sales UNION ALL SELECT name, n, 1 FROM sales
           ) AS both_ways GROUP BY name, k;
+          CREATE MATERIALIZED VIEW retracted AS
+          SELECT id / 2 + names AS k, count(*), max(low), sum(shares) FROM by_id GROUP BY 1;
           """;
 
   private final Random random = new Random(1);
@@ -45,6 +47,7 @@ class ShippedRowsTest {
     }
     assertThat(large.read("by_id")).isEqualTo(small.read("by_id"));
     assertThat(large.read("by_name")).isEqualTo(small.read("by_name"));
+    assertThat(large.read("retracted")).isEqualTo(small.read("retracted"));
   }
 
   /** Batches differ in their NULLs and lengths, and the last ones have what no block can hold. */

@@ -12,6 +12,7 @@ import java.util.Arrays;
  */
 public final class KeyTable {
   private static final int MIN_SLOTS = 16;
+  private static final int MAX_SLOTS_PER_KEY = 32;
   private static final int MAX_SHORT_BYTES = 2 * Long.BYTES - 1;
   private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
   private static final long LONG_KEY = -1;
@@ -41,7 +42,10 @@ public final class KeyTable {
   /** Forgets all keys. */
   public void clear() {
     Arrays.fill(slots, 0, mask + 1, 0);
-    mask = MIN_SLOTS - 1;
+    // The next keys are likely to be as many, and growing again would move each of them.
+    if (keys.size < mask / MAX_SLOTS_PER_KEY) {
+      mask = (mask >> 2) | (MIN_SLOTS - 1);
+    }
     keys.clear();
   }
 

@@ -67,7 +67,7 @@ final class GroupSender extends Sender {
   }
 
   private boolean ship(Batch rows) {
-    if (rows.weights() != null || !combiners.apply(0).declines(rows.size())) {
+    if (!combiners.apply(0).declines(rows.size())) {
       return false;
     }
     boolean shipped = shippers.apply(shippers.apply(0).size() + rows.size()).add(rows);

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.types.LongVector;
+import java.util.Arrays;
 import io.tidemark.dataflow.aggregate.Feed;
 import io.tidemark.dataflow.exchange.BlockWriter;
 import io.tidemark.dataflow.exchange.Outbox;
@@ -13,9 +15,11 @@ import io.tidemark.types.codec.KeyCodec;
 
 /**
  * Sends an aggregate's rows as they are, for when their keys repeat too little to be combined. A
- * block's columns are the encoded key and then the {@link Feed#arguments}. See {@link Unloader}.
+ * block's columns are the encoded key, the weight and then the {@link Feed#arguments}. See {@link Unloader}.
  */
 final class Shipper {
+  static final int FIRST_ARGUMENT = 2;
+
   private static final int ROWS_PER_BLOCK = 128;
   private static final int MAX_ROWS = 32 << 10;
   private static final int TYPICAL_ROW_BYTES = 16;
@@ -26,6 +30,7 @@ final class Shipper {
   private final int fullRows;
   private final KeyCodec keyCodec;
   private final BytesVector keys = new BytesVector();
+  private final LongVector weights = new LongVector();
   private final int[] arguments;
   private final Vector[] columns;
   private final BlockWriter blocks;
@@ -37,17 +42,24 @@ final class Shipper {
     fullRows = Math.min(MAX_ROWS, ROWS_PER_BLOCK * shardCount);
     keyCodec = KeyCodec.of(node.spec().keyTypes());
     arguments = Feed.of(node.spec(), route.edge().pipeline().outputs()).arguments();
-    columns = new Vector[1 + arguments.length];
+    columns = new Vector[FIRST_ARGUMENT + arguments.length];
     columns[0] = keys;
+    columns[1] = weights;
     blocks = new BlockWriter(columns.length);
   }
 
-  /** Takes rows that have the feed's columns and no weights, unless blocks cannot hold them. */
+  /** Takes rows that have the feed's columns, unless blocks cannot hold them. */
   boolean add(Batch rows) {
     keys.clear();
     keyCodec.encode(rows, keys);
+    weights.reset(rows.size());
+    if (rows.weights() == null) {
+      Arrays.fill(weights.values, 0, rows.size(), 1);
+    } else {
+      System.arraycopy(rows.weights(), 0, weights.values, 0, rows.size());
+    }
     for (int i = 0; i < arguments.length; i++) {
-      columns[1 + i] = rows.column(arguments[i]);
+      columns[FIRST_ARGUMENT + i] = rows.column(arguments[i]);
     }
     boolean added = blocks.add(columns, rows.size(), partitioner.shardsOf(keys));
     if (blocks.size() >= fullRows) {

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.types.LongVector;
 import io.tidemark.dataflow.aggregate.Feed;
 import io.tidemark.dataflow.exchange.BlockReader;
 import io.tidemark.dataflow.exchange.Records;
@@ -16,6 +17,7 @@ final class Unloader {
   private final int route;
   private final Feed feed;
   private final BytesVector keys = new BytesVector();
+  private final LongVector weights = new LongVector();
   private final Vector[] feedColumns;
   private final Vector[] columns;
   private final BlockReader reader;
@@ -31,10 +33,11 @@ final class Unloader {
     feedColumns =
         Batch.vectorsOf(feed.columns().stream().map(node.spec().inputTypes()::get).toList());
     int[] arguments = feed.arguments();
-    columns = new Vector[1 + arguments.length];
+    columns = new Vector[Shipper.FIRST_ARGUMENT + arguments.length];
     columns[0] = keys;
+    columns[1] = weights;
     for (int i = 0; i < arguments.length; i++) {
-      columns[1 + i] = feedColumns[arguments[i]];
+      columns[Shipper.FIRST_ARGUMENT + i] = feedColumns[arguments[i]];
     }
     reader = new BlockReader(columns.length);
   }
@@ -48,7 +51,7 @@ final class Unloader {
       int rows = reader.size();
       if (rows >= (block == blocks.size() - 1 ? 1 : BATCH_ROWS)) {
         reader.drainTo(columns);
-        receiver.add(keys, new Batch(feedColumns, rows), feed);
+        receiver.add(keys, new Batch(feedColumns, rows, weights.values), feed);
       }
     }
   }
