@@ -36,6 +36,9 @@ public interface SourceReader extends AutoCloseable {
   /** Keeps the partition's position from passing an offset, until it is limited anew. */
   void limit(int partition, long endOffset);
 
+  /** Says when, by the clock's nanos, the caller wants all that the log then has to be at hand. */
+  default void aimAt(long nanos) {}
+
   /**
    * Delivers up to about {@code maxEvents} events, taking turns among the partitions, and returns
    * how many. A partition stops before its first event whose record time lies after the horizon.

@@ -46,7 +46,7 @@ final class Fetcher implements AutoCloseable {
 
   // The broker waits for this much or this long, so that one fetch carries many batches.
   private static final int MIN_FETCH_BYTES = 256 << 10;
-  private static final int MAX_WAIT_MILLIS = 40;
+  private static final int MAX_WAIT_MILLIS = 50;
 
   /** While the broker has nothing more to give, a look at the sockets is not worth its cost. */
   private static final long QUIET_NANOS = Duration.ofMillis(5).toNanos();
@@ -64,6 +64,7 @@ final class Fetcher implements AutoCloseable {
   private final Map<Integer, Integer> damagedFetches = new HashMap<>();
   private long lastPollNanos;
   private long nextFetchNanos;
+  private long aimNanos;
   private OptionalLong otherIdSinceNanos = OptionalLong.empty();
   private int rotation;
   private @Nullable UnreadableLog failure;
@@ -73,6 +74,12 @@ final class Fetcher implements AutoCloseable {
     this.clock = clock;
     lastPollNanos = clock.nanos() - QUIET_NANOS;
     nextFetchNanos = clock.nanos();
+    aimNanos = clock.nanos();
+  }
+
+  /** Lets no fetch wait past an instant. */
+  void aimAt(long nanos) {
+    aimNanos = nanos;
   }
 
   /** Takes in the answers that have come, and asks for more. */
@@ -177,12 +184,17 @@ final class Fetcher implements AutoCloseable {
                 ApiKeys.FETCH.latestVersion(),
                 FetchRequest.CONSUMER_REPLICA_ID,
                 /* replicaEpoch= */ -1,
-                areCaughtUp(partitions) ? MAX_WAIT_MILLIS : 0,
+                areCaughtUp(partitions) ? waitMillis() : 0,
                 MIN_FETCH_BYTES,
                 wanted)
             .isolationLevel(IsolationLevel.READ_COMMITTED)
             .setMaxBytes(BUDGET_BYTES);
     link.brokers().send(leader, request, response -> onAnswer(asked, response));
+  }
+
+  private int waitMillis() {
+    long left = Duration.ofNanos(aimNanos - clock.nanos()).toMillis();
+    return left > 0 ? (int) Math.min(left, MAX_WAIT_MILLIS) : MAX_WAIT_MILLIS;
   }
 
   private void onAnswer(Map<Integer, PartitionBuffer> asked, ClientResponse response) {

@@ -52,6 +52,11 @@ final class KafkaReader implements SourceReader {
   }
 
   @Override
+  public void aimAt(long nanos) {
+    fetcher.aimAt(nanos);
+  }
+
+  @Override
   public int poll(int maxEvents, long horizonMillis, Sink sink) {
     if (failure.isPresent() || partitions.isEmpty()) {
       return 0;

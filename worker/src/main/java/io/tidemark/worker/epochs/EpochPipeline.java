@@ -73,7 +73,7 @@ public final class EpochPipeline {
                 new SourcePump(
                     context,
                     new Share(placement.members(), context.self(), lane, lanes),
-                    placement.grid().tempo().idle(),
+                    placement.grid().tempo(),
                     listener))
             .toList();
     writes = new WriteSequencer(context.network(), requests);

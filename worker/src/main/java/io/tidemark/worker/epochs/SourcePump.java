@@ -1,5 +1,6 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.protocol.Tempo;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SourcePump {
   private static final int BUSY_EVENTS = 2048;
+
+  /** How long it takes to get and read the answer to an epoch's last fetch. */
+  private static final Duration LAST_FETCH = Duration.ofMillis(10);
+
   private static final long FLUSH_BYTES = 4 << 20;
 
   /**
@@ -32,7 +37,7 @@ final class SourcePump {
   private final WorkerContext context;
   private final Lane lane;
   private final Share share;
-  private final Duration idle;
+  private final Tempo tempo;
   private final Listener listener;
   private final long maxEpochBytes;
   private @Nullable Epoch open;
@@ -50,8 +55,8 @@ final class SourcePump {
         Epoch epoch, Dataflow.Output output, List<EpochResult.Reading> readings, int events);
   }
 
-  SourcePump(WorkerContext context, Share share, Duration idle, Listener listener) {
-    this.idle = idle;
+  SourcePump(WorkerContext context, Share share, Tempo tempo, Listener listener) {
+    this.tempo = tempo;
     this.context = context;
     this.lane = context.lanes().get(share.lane());
     this.share = share;
@@ -63,6 +68,9 @@ final class SourcePump {
 
   /** Ends the open epoch, if there is one, and goes on with the next. */
   void turn(Epoch next) {
+    // Events that wait in a broker for their fetch to fill would miss the barrier, by an epoch.
+    long lastCallNanos =
+        context.clock().nanos() + tempo.epoch().minus(tempo.idle()).minus(LAST_FETCH).toNanos();
     runOnLane(() -> {
       Epoch closing = open;
       if (closing != null) {
@@ -76,6 +84,7 @@ final class SourcePump {
       flushedBytes = 0;
       lane.intake()
           .open(next.plan, next.program.catalog(), next.program.plan()::columnsRead, share);
+      lane.intake().aimAt(lastCallNanos);
       if (!stepping) {
         stepping = true;
         runOnLane(this::step);
@@ -120,7 +129,7 @@ final class SourcePump {
     if (read >= BUSY_EVENTS) {
       runOnLane(this::step);
     } else {
-      context.tenure().runLater(lane.loop(), idle, context.tenure().contained(this::step));
+      context.tenure().runLater(lane.loop(), tempo.idle(), context.tenure().contained(this::step));
     }
   }
 }

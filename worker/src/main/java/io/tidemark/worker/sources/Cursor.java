@@ -85,6 +85,12 @@ final class Cursor implements AutoCloseable {
     return positions.isEmpty() ? 0 : reader().poll(maxEvents, horizonMillis, sink);
   }
 
+  void aimAt(long nanos) {
+    if (reader != null) {
+      reader.aimAt(nanos);
+    }
+  }
+
   void limit(SortedMap<Integer, Long> ends) {
     ends.forEach((partition, end) -> reader().limit(partition, end));
   }

@@ -94,6 +94,11 @@ public final class Intake {
     return events;
   }
 
+  /** See {@link SourceReader#aimAt}. */
+  public void aimAt(long nanos) {
+    sources.values().forEach(source -> source.aimAt(nanos));
+  }
+
   /** Returns whether this lane has anything to poll in the open epoch. */
   public boolean hasPartitions() {
     return hasPartitions;

@@ -140,6 +140,10 @@ final class SourceIntake implements AutoCloseable {
     return events;
   }
 
+  void aimAt(long nanos) {
+    live.aimAt(nanos);
+  }
+
   long horizonMillis() {
     return horizonMillis;
   }
