@@ -22,6 +22,11 @@ public final class Counters {
     return cells.getPlain(key * width + counter);
   }
 
+  /** Brings a key's counters into the cache, and returns a number that means nothing. */
+  long touch(int key) {
+    return get(key, 0) + get(key, width - 1);
+  }
+
   public void add(int key, int counter, long amount) {
     cells.addAndGet(key * width + counter, amount);
   }

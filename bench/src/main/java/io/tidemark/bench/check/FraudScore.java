@@ -32,6 +32,10 @@ final class FraudScore implements ExpectedTable {
     buyers.add(buyer, CART_ADDS, 1);
   }
 
+  long touch(int buyer) {
+ return buyers.touch(buyer);
+}
+
   @Override
   public String name() {
     return "fraud_score";

@@ -31,6 +31,10 @@ final class ItemStock implements ExpectedTable {
     items.raise(item, UPDATED_AT, millis);
   }
 
+  long touch(int item) {
+ return items.touch(item);
+}
+
   @Override
   public String name() {
     return "item_stock";

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 
 /** Marrowgate's tables over a growing prefix of the events, which it generates again. */
 final class Model {
+  private static final int CHUNK_EVENTS = 64;
   private static final int DASHBOARD_ROWS = 24;
   private static final int LEADERBOARD_ROWS = 20;
   private static final DateTimeFormatter WHOLE_SECONDS =
@@ -29,6 +30,9 @@ final class Model {
   private final SellerHourly hourly;
   private final FraudScore buyers;
   private Offsets reached;
+
+  /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
+  long touched;
 
   /** Makes room for the events that are due up to an instant. */
   Model(Marketplace marketplace, long untilMillis) {
@@ -111,17 +115,44 @@ final class Model {
   }
 
   private void apply(EventStream stream, int partition, long from, long to) {
-    Event event = new Event();
-    for (long offset = from; offset < to; offset++) {
-      marketplace.generate(stream, partition, offset, event);
-      long units =
-          switch (stream) {
-            case ORDERS -> applyOrder(event);
-            case CARTS -> applyCart(event);
-            case STOCK_MOVES -> event.get(Field.DELTA);
-          };
-      items.add(stream, (int) event.get(Field.ITEM_ID), event.get(Field.TS), units);
+    Event[] events = Stream.generate(Event::new).limit(CHUNK_EVENTS).toArray(Event[]::new);
+    for (long first = from; first < to; first += CHUNK_EVENTS) {
+      int count = (int) Math.min(CHUNK_EVENTS, to - first);
+      for (int i = 0; i < count; i++) {
+        marketplace.generate(stream, partition, first + i, events[i]);
+      }
+      prefetch(stream, events, count);
+      for (int i = 0; i < count; i++) {
+        apply(stream, events[i]);
+      }
     }
+  }
+
+  /** Plain loads miss the cache side by side, where atomic updates would wait for each in turn. */
+  private void prefetch(EventStream stream, Event[] events, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      Event event = events[i];
+      sum += items.touch((int) event.get(Field.ITEM_ID));
+      if (stream != EventStream.STOCK_MOVES) {
+        sum += buyers.touch((int) event.get(Field.BUYER_ID));
+      }
+      if (stream == EventStream.ORDERS) {
+        int seller = (int) event.get(Field.SELLER_ID);
+        sum += sellers.touch(seller) + hourly.touch(seller, event.get(Field.TS));
+      }
+    }
+    touched = sum;
+  }
+
+  private void apply(EventStream stream, Event event) {
+    long units =
+        switch (stream) {
+          case ORDERS -> applyOrder(event);
+          case CARTS -> applyCart(event);
+          case STOCK_MOVES -> event.get(Field.DELTA);
+        };
+    items.add(stream, (int) event.get(Field.ITEM_ID), event.get(Field.TS), units);
   }
 
   /** Returns the units sold. */

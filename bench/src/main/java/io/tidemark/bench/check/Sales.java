@@ -20,6 +20,10 @@ final class Sales {
     sums.add(slot, CENTS, units * priceCents);
   }
 
+  long touch(int slot) {
+ return sums.touch(slot);
+}
+
   int slots() {
     return sums.keys();
   }

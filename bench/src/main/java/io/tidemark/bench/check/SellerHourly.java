@@ -20,8 +20,15 @@ final class SellerHourly implements ExpectedTable {
   }
 
   void add(int seller, long millis, long units, long priceCents) {
-    long hour = Objects.checkIndex(millis / HOUR_MILLIS - firstHour, hours);
-    sales.add(seller * hours + (int) hour, units, priceCents);
+    sales.add(slotAt(seller, millis), units, priceCents);
+  }
+
+  long touch(int seller, long millis) {
+    return sales.touch(slotAt(seller, millis));
+  }
+
+  private int slotAt(int seller, long millis) {
+    return seller * hours + (int) Objects.checkIndex(millis / HOUR_MILLIS - firstHour, hours);
   }
 
   /** Returns a seller's rows, the latest hour first. */
