@@ -51,3 +51,31 @@ a flush gathers the runs.
 - Adding a UNION branch's constant zeros to sums looked worth a special case. All additions of integers together are 2%
   of the profile, so only NULL arguments and NULL filters are left out of a branch.
 - No code is generated. Accumulators are columns with one loop each, and expressions are under 4% of the profile.
+
+## Rows in blocks, where combining does not pay
+The first table hid the real choice, because its "none" still made a record of each row: a key, and a state with all of
+the aggregate's accumulators, written, split and merged again. In the whole job, the way from the expressions to the
+merged groups of a shard took 10.4% of all CPU, 238 ns an event, to save a fifth of the records.
+
+Now a combiner that saves under 70% of its rows steps aside for 63 fills. The rows' encoded keys, weights and arguments
+are collected as columns of longs, and each shard gets a block of them, in which each column is its least value and
+differences of a fixed width. A constant column takes no bytes. The shard adds the rows to their groups once.
+
+The driver is as above, with Kafka batches in memory, on CPUs of its own: 40 epochs of 500,000 events with nine flushes
+each, one run of each build. Figures are ns per event in the best and the median epoch.
+
+| | before the exchange | after it, without the store | parcel bytes |
+| --- | --- | --- | --- |
+| records, at f67224d | 117, 126 | 152, 166 | 32.4 |
+| **blocks**, at 458a171 | 64, 69 | 150, 160 | 28.2 |
+
+In the whole job, the two sides together went from 426 to 318 ns an event. I had expected to pay in bytes, with a quarter
+more rows than records. Blocks are smaller, since a record also carries three lengths and its empty accumulators.
+
+Records remain for what blocks do badly:
+
+- Few keys, or a key with most of the rows. Those pass the 70%.
+- Under eight rows a shard between two flushes, as at low rates or with thousands of shards. A block has a header for
+  each column.
+- Strings over 48 bytes, numerics beyond a long, and intervals.
+- A shard that gets over 32,768 rows for one aggregate combines them into records first, which bounds its scratch memory.

@@ -33,8 +33,8 @@ final class FraudScore implements ExpectedTable {
   }
 
   long touch(int buyer) {
- return buyers.touch(buyer);
-}
+    return buyers.touch(buyer);
+  }
 
   @Override
   public String name() {

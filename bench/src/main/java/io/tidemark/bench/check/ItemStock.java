@@ -32,8 +32,8 @@ final class ItemStock implements ExpectedTable {
   }
 
   long touch(int item) {
- return items.touch(item);
-}
+    return items.touch(item);
+  }
 
   @Override
   public String name() {

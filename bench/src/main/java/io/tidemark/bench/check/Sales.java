@@ -21,8 +21,8 @@ final class Sales {
   }
 
   long touch(int slot) {
- return sums.touch(slot);
-}
+    return sums.touch(slot);
+  }
 
   int slots() {
     return sums.keys();

@@ -1,7 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.types.LongVector;
-import java.util.Arrays;
 import io.tidemark.dataflow.aggregate.Feed;
 import io.tidemark.dataflow.exchange.BlockWriter;
 import io.tidemark.dataflow.exchange.Outbox;
@@ -10,12 +8,15 @@ import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.KeyCodec;
+import java.util.Arrays;
 
 /**
  * Sends an aggregate's rows as they are, for when their keys repeat too little to be combined. A
- * block's columns are the encoded key, the weight and then the {@link Feed#arguments}. See {@link Unloader}.
+ * block's columns are the encoded key, the weight and then the {@link Feed#arguments}. See {@link
+ * Unloader}.
  */
 final class Shipper {
   static final int FIRST_ARGUMENT = 2;

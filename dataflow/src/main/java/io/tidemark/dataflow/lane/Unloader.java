@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.types.LongVector;
 import io.tidemark.dataflow.aggregate.Feed;
 import io.tidemark.dataflow.exchange.BlockReader;
 import io.tidemark.dataflow.exchange.Records;
@@ -8,6 +7,7 @@ import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
 
 /** Turns the blocks that the {@link Shipper}s of one route sent to a shard into batches. */

@@ -1,10 +1,10 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.protocol.Tempo;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.Tempo;
 import io.tidemark.types.RelationId;
 import io.tidemark.worker.Lane;
 import io.tidemark.worker.WorkerContext;
