@@ -289,7 +289,7 @@ class ViewsTest {
             IntStream.range(0, 2000).mapToObj(i -> "1," + i + ",0,").toArray(String[]::new))
         .commit();
     engine.insert("t", "1,1,0", "1,2,0", "1,3,0").step();
-    assertThatThrownBy(() -> engine.read("total")).hasMessageContaining("burst of pairs");
+    assertThatThrownBy(() -> engine.read("total")).hasMessageContaining("a burst of");
     assertThat(engine.read("other")).containsExactly("3");
     engine.delete("t", "1,2,0").insert("sales", "1,1000,0,");
     assertThat(engine.commit().read("total")).containsExactly("4002,8000000");

@@ -14,7 +14,7 @@ import io.tidemark.types.SqlState;
 public record ViewError(
     RelationId view, SqlState state, String message, String example, long rows) {
   private static final String UNFINISHED_LOAD = "a table is only partly loaded";
-  private static final String BACKLOG = "a join is still working through a burst of pairs";
+  private static final String BACKLOG = "a burst of joined or expiring rows is still being worked off";
   private static final String TOO_LARGE = "a join has stopped because it would make more than ";
 
   /** Counts the shards' tables that a building view has begun to load and not finished. */
@@ -24,9 +24,9 @@ public record ViewError(
   }
 
   /**
-   * Counts the shards in which a join has put off changes, because they pair with too many rows.
+   * Counts the shards in which an operator has put off output that is too much for one epoch.
    */
-  public static ViewError joinBacklogs(RelationId view, long shards) {
+  public static ViewError bursts(RelationId view, long shards) {
     return new ViewError(view, SqlState.CANNOT_CONNECT_NOW, BACKLOG, "", shards);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.join;
 
+import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.ShardWriter;
@@ -106,7 +107,7 @@ public final class JoinOperator {
     Changes changes = sides().get(number).changes;
     changes.load(input);
     sides().get(1 - number).table.open(changes.keys(), state);
-    return changes.bytes() + (long) FanOut.ROW_OVERHEAD_BYTES * changes.size();
+    return changes.bytes() + (long) Allowance.ROW_OVERHEAD_BYTES * changes.size();
   }
 
   FanOut measure(int number, long maxBytes, ShardWriter state) {

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.join;
 
+import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.plan.ViewError;
@@ -18,22 +19,21 @@ public final class PacedJoin {
   /** One epoch's changes in one shard that make more would take long, and fill the disks. */
   private static final long MAX_PAIRS = 250_000_000;
 
-  /** Output within this multiple of the input is bounded as the input is, and needs no budget. */
-  private static final int FREE_GROWTH = 8;
+  
 
   private final JoinOperator join;
   private final Backlog backlog;
   private final RelationId view;
-  private final FanOutBudget budget;
+  private final Allowance allowance;
   private final Consumer<ViewError> errors;
-  private long freeBytes;
+  
 
   public PacedJoin(
       JoinOperator join, TableId backlog, FanOutBudget budget, Consumer<ViewError> errors) {
     this.join = join;
     this.backlog = new Backlog(backlog);
     this.view = backlog.relation();
-    this.budget = budget;
+    allowance = new Allowance(budget, view);
     this.errors = errors;
   }
 
@@ -45,8 +45,8 @@ public final class PacedJoin {
     }
     boolean wasBehind = !backlog.isEmpty();
     join.sendTo(output);
-    freeBytes = 0;
-    for (int side = 0; side < inputs.size() && !backlog.isStopped(); side++) {
+    allowance.beginTurn();
+for (int side = 0; side < inputs.size() && !backlog.isStopped(); side++) {
       if (inputs.get(side).size() > 0) {
         admit(side, inputs.get(side), state);
       }
@@ -54,19 +54,19 @@ public final class PacedJoin {
     if (!wasBehind && backlog.isEmpty() && !backlog.isStopped()) {
       return;
     }
-    while (!backlog.isEmpty() && mayGoOn()) {
+    while (!backlog.isEmpty() && allowance.isLeft()) {
       workOff(state);
     }
     backlog.save(state);
     if (wasBehind == backlog.isEmpty()) {
-      errors.accept(ViewError.joinBacklogs(view, wasBehind ? -1 : 1));
+      errors.accept(ViewError.bursts(view, wasBehind ? -1 : 1));
     }
   }
 
   private void admit(int side, Records input, ShardWriter state) {
-    freeBytes += FREE_GROWTH * join.load(side, input, state);
-    FanOut fanOut = join.measure(side, freeBytes + budget.available(view), state);
-    if (backlog.isEmpty() && tryPay(fanOut.bytes())) {
+    allowance.countInput(join.load(side, input, state));
+    FanOut fanOut = join.measure(side, allowance.available(), state);
+    if (backlog.isEmpty() && allowance.tryPay(fanOut.bytes())) {
       var _ = join.pair(side, null, _ -> true, state);
     } else if (fanOut.pairs() <= MAX_PAIRS) {
       backlog.add(side, join.sides().get(side).changes, state);
@@ -78,16 +78,12 @@ public final class PacedJoin {
 
   private void workOff(ShardWriter state) {
     Backlog.Entry entry = backlog.peek(state);
-    pay(join.load(entry.side(), entry.changes(), state));
+    allowance.pay(join.load(entry.side(), entry.changes(), state));
     Backlog.Progress reached =
         join.pair(
             entry.side(),
             backlog.progress(),
-            bytes -> {
-              pay(bytes);
-              return mayGoOn();
-            },
-            state);
+            allowance::pay, state);
     if (reached == null) {
       backlog.remove(state);
     } else {
@@ -95,18 +91,5 @@ public final class PacedJoin {
     }
   }
 
-  private boolean mayGoOn() {
-    return freeBytes > 0 || budget.available(view) > 0;
-  }
-
-  private boolean tryPay(long bytes) {
-    boolean covered = bytes <= freeBytes || budget.trySpend(view, bytes - freeBytes);
-    freeBytes = covered ? Math.max(0, freeBytes - bytes) : freeBytes;
-    return covered;
-  }
-
-  private void pay(long bytes) {
-    budget.spend(view, Math.max(0, bytes - freeBytes));
-    freeBytes = Math.max(0, freeBytes - bytes);
-  }
+  
 }

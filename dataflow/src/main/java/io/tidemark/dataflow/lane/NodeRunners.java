@@ -28,7 +28,7 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut) {
     return switch (task.node()) {
       case Node.Grouping node -> new GroupingRunner(node, rowsOf(task).reader());
       case Node.Upserting node -> new UpsertRunner(node, rowsOf(task).reader());
-      case Node.Expiring node -> new ExpiringRunner(node);
+      case Node.Expiring node -> new ExpiringRunner(node, fanOut, errors);
       case Node.Storing node -> new StoringRunner(node);
       case Node.Joining node -> join(task.view(), node);
       case Node.Sifting node when node.input().placement() instanceof Placement.Funnelled ->

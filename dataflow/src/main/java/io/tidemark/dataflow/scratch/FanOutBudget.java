@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * How many bytes of pairs the joins of all lanes may make in one stage, whose output waits on the
+ * How many bytes the joins and expiring rows of all lanes may emit in one stage, whose output waits on the
  * heap for the next. A view may take as much as it leaves, so none shuts out the others.
  */
 public final class FanOutBudget {

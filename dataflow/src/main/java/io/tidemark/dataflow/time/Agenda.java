@@ -1,12 +1,13 @@
 package io.tidemark.dataflow.time;
 
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
-import java.util.function.BiConsumer;
 
 /** A shard's future changes, in an ordered table whose keys start with a time. */
 public abstract sealed class Agenda permits RowAgenda, ChunkAgenda {
@@ -18,16 +19,20 @@ public abstract sealed class Agenda permits RowAgenda, ChunkAgenda {
     this.table = table;
   }
 
-  /** Adds changes that are due after now, once those that are due have been taken. */
+  /** Adds changes that are due after now. */
   public abstract void add(
       Appointments changes, BytesVector rows, long nowMicros, ShardWriter state);
 
-  /** Removes the changes that are due, and hands them over in batches of rows and their counts. */
-  public abstract void takeDue(
-      long nowMicros, ShardWriter state, BiConsumer<BytesVector, BytesVector> due);
+  /**
+   * Removes the changes that are due, and hands them over in batches of rows and their counts. If a
+   * batch is answered with false, it may leave the rest for later.
+   *
+   * @return 1 if it has fallen behind by that, -1 if it has caught up, and otherwise 0
+   */
+  public abstract int takeDue(long nowMicros, ShardWriter state, BiPredicate<BytesVector, BytesVector> due);
 
-  /** Fills the keys and values with one page after another of the entries up to a time. */
-  final void forEachPage(long nowMicros, int pageSize, ShardWriter state, Runnable page) {
+  /** Fills the keys and values with the entries up to a time, until a page is answered with false. */
+final boolean forEachPage(long nowMicros, int pageSize, ShardWriter state, BooleanSupplier page) {
     byte[] end = new byte[Varints.MAX_BYTES];
     KeyRange range =
         new KeyRange(new byte[] {1}, Arrays.copyOf(end, Varints.write(end, 0, nowMicros + 1)));
@@ -37,9 +42,10 @@ public abstract sealed class Agenda permits RowAgenda, ChunkAgenda {
       values.clear();
       int count = state.scan(table, range, after, pageSize, keys, values);
       after = count == pageSize ? keys.bytes(count - 1) : null;
-      if (count > 0) {
-        page.run();
-      }
-    } while (after != null);
+      if (count > 0 && !page.getAsBoolean() && after != null) {
+return false;
+}
+} while (after != null);
+return true;
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.time;
 
+import java.util.function.BiPredicate;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
@@ -10,7 +11,6 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
-import java.util.function.BiConsumer;
 
 /**
  * For rows that are never retracted. An epoch's changes that fall due within the same second share
@@ -18,7 +18,8 @@ import java.util.function.BiConsumer;
  *
  * <p>A key is the chunk's earliest time, the epoch's time and a number. The value has, for each
  * change, its time within the second, its weight, its row's length and its row. While some chunk is
- * only partly due, one more key holds the time up to which changes have been taken.
+ * only partly due, one more key holds the time up to which changes have been taken. Its lowest
+ * bit says that some chunks are overdue.
  */
 public final class ChunkAgenda extends Agenda {
   private static final long CHUNK_MICROS = Timestamps.MICROS_PER_SECOND;
@@ -85,8 +86,10 @@ public final class ChunkAgenda extends Agenda {
     long earliest = Long.MAX_VALUE;
     int length = 0;
     int change = from;
-    for (; change != NONE && length < MAX_CHUNK_BYTES; change = next[change]) {
-      int row = changes.rows[change];
+// A row's coming and going stay together, since chunks may be taken in different epochs.
+int row = NONE;
+    for (; change != NONE && (length < MAX_CHUNK_BYTES || changes.rows[change] == row); change = next[change]) {
+row = changes.rows[change];
       values.reserveBytes(length + 3 * Varints.MAX_BYTES + rows.lengths[row]);
       int at =
           Varints.write(values.data, values.used + length, changes.times[change] % CHUNK_MICROS);
@@ -107,24 +110,23 @@ public final class ChunkAgenda extends Agenda {
   }
 
   @Override
-  public void takeDue(long nowMicros, ShardWriter state, BiConsumer<BytesVector, BytesVector> due) {
+  public int takeDue(long nowMicros, ShardWriter state, BiPredicate<BytesVector, BytesVector> due) {
     found.clear();
     state.get(table, progressKey, found);
-    long takenUpTo = Counts.read(found, 0);
+    long before = Counts.read(found, 0);
+    long takenUpTo = before >> 1;
     partlyTaken = false;
-    forEachPage(nowMicros, PAGE_CHUNKS, state, () -> takePage(takenUpTo, nowMicros, state, due));
-    if (partlyTaken || takenUpTo != 0) {
+    boolean level = forEachPage(nowMicros, PAGE_CHUNKS, state, () -> takePage(takenUpTo, nowMicros, state, due) || partlyTaken);
+    long after = !level ? 2 * takenUpTo + 1 : partlyTaken ? 2 * nowMicros : 0;
+    if (after != before) {
       found.clear();
-      Counts.append(found, partlyTaken ? nowMicros : 0);
+      Counts.append(found, after);
       state.put(table, progressKey, found);
     }
+    return (int) ((after & 1) - (before & 1));
   }
 
-  private void takePage(
-      long afterMicros,
-      long nowMicros,
-      ShardWriter state,
-      BiConsumer<BytesVector, BytesVector> due) {
+  private boolean takePage(long afterMicros, long nowMicros, ShardWriter state, BiPredicate<BytesVector, BytesVector> due) {
     dueRows.clear();
     dueCounts.clear();
     spentKeys.clear();
@@ -138,7 +140,7 @@ public final class ChunkAgenda extends Agenda {
       }
     }
     state.put(table, spentKeys, found);
-    due.accept(dueRows, dueCounts);
+    return due.test(dueRows, dueCounts);
   }
 
   /** Collects a chunk's changes within some times, and returns whether it has no later ones. */
