@@ -138,6 +138,9 @@ public sealed interface Rel {
     }
   }
 
+  /** Each row as often as a bigint column says, which is not negative. */
+  record Repeat(Rel input, int times) implements Unary {}
+
   /** How {@link TopN} numbers rows that tie. */
   enum Ranking {
     ROW_NUMBER,

@@ -39,7 +39,8 @@ final class PlanText {
                   join.nullsMatch() ? "same" : "=",
                   join.rightKeys(),
                   join.condition() == null ? "" : " and " + of(join.condition()));
-      case Rel.TopN top ->
+      case Rel.Repeat repeat -> "repeat by " + repeat.times();
+case Rel.TopN top ->
           "top %d after %d per %s by %s"
               .formatted(top.limit(), top.offset(), top.partition(), order(top.order()));
       case Rel.Sort sort ->

@@ -280,3 +280,7 @@ select (select sum(6 / b) from t) from nothing
 select (select (select max(6 / t.b) from t where t.a = v.a) from v where v.a = s.a) from (values (1), (2)) s (a) order by a
 select (select (select max(6 / t.b) from t where t.a = v.a) from v where v.a = s.a) from (values (1), (3)) s (a) order by a
 select a from v where a < 3 and b = (select max(2 / t.b) - 1 from t where t.a = v.a) order by a
+select count(*) from (select a, b from t except all select a, b from v) x
+select (select count(*) from (select b from t where t.a = v.a intersect all select b % 2 from u) x) from v order by a
+select from t intersect all select from u
+select from t except all select from u

@@ -104,6 +104,9 @@ public sealed interface Node {
     }
   }
 
+  /** Multiplies each row's weight by one of its columns. Its table stays empty. */
+  record Repeating(Input input, int times, TableId table) implements Unary {}
+
   /** Keeps the current rows of an upsert source, and when its other keys were deleted. */
   record Upserting(Input input, TableId table, TableId tombstones) implements Unary {}
 

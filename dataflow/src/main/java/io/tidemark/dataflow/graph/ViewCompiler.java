@@ -193,7 +193,8 @@ final class ViewCompiler {
               .map(this::edges)
               .or(() -> ConstantJoin.of(join).map(this::copies))
               .orElseGet(() -> List.of(joining(join)));
-      case Rel.TopN topN -> List.of(ranking(topN));
+      case Rel.Repeat repeat -> List.of(repeating(repeat));
+case Rel.TopN topN -> List.of(ranking(topN));
       case Rel.Sort _ ->
           throw SqlException.unsupported("OFFSET or LIMIT of this form in a materialized view");
     };
@@ -279,6 +280,11 @@ final class ViewCompiler {
   private static boolean hasOneRowPerKey(Input side) {
     List<Integer> uniqueKey = side.traits().uniqueKey();
     return uniqueKey != null && side.placement().shardColumns().containsAll(uniqueKey);
+  }
+
+  private Edge repeating(Rel.Repeat repeat) {
+    Input input = leftInPlace(edges(repeat.input()));
+    return add(new Node.Repeating(input, repeat.times(), newTable(false)), input.types(), new Traits(input.placement(), null, input.traits().retractable()));
   }
 
   private Edge ranking(Rel.TopN topN) {

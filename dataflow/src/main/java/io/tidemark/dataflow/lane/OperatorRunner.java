@@ -8,7 +8,7 @@ import io.tidemark.types.Batch;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Runs a top-N that works on columns. */
+/** Runs an operator that works on columns. */
 final class OperatorRunner implements NodeRunner {
   private final Operator operator;
   private final List<CountedRows> codecs;

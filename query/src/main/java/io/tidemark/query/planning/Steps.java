@@ -9,6 +9,7 @@ import io.tidemark.query.operator.Filter;
 import io.tidemark.query.operator.Grouper;
 import io.tidemark.query.operator.Project;
 import io.tidemark.query.operator.Ranker;
+import io.tidemark.query.operator.Repeat;
 import io.tidemark.query.operator.Rebatch;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.RowWindow;
@@ -44,7 +45,8 @@ final class Steps {
                           .filter(column -> column != AggregateCall.NONE))
                   .toList());
       case Rel.Sort sort -> with(needed, sort.order().stream().map(SortKey::column).toList());
-      case Rel.TopN top -> Shape.whole(top.input().types()).needed();
+      case Rel.Repeat repeat -> with(needed, List.of(repeat.times()));
+case Rel.TopN top -> Shape.whole(top.input().types()).needed();
     };
   }
 
@@ -77,6 +79,7 @@ final class Steps {
             new Slice(execution, sorted.create(execution), RowWindow.of(execution, sort), shape);
       }
       case Rel.TopN top -> rank(top, input);
+case Rel.Repeat repeat -> execution -> new Repeat(input.create(execution), repeat.times());
     };
   }
 

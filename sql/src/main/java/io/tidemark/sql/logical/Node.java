@@ -56,6 +56,9 @@ public sealed interface Node {
     }
   }
 
+  /** Each row as often as a column says. */
+  record Repeat(Node input, ColumnRef times) implements Node {}
+
   /** ORDER BY, OFFSET and LIMIT. */
   record Sort(Node input, List<Order> order, @Nullable Expr offset, @Nullable Expr limit)
       implements Node {

@@ -52,6 +52,7 @@ public final class Nodes {
       case Node.Union union -> union.branches().stream().map(Node.Branch::input).toList();
       case Node.Rank rank -> List.of(rank.input());
       case Node.Sort sort -> List.of(sort.input());
+case Node.Repeat repeat -> List.of(repeat.input());
     };
   }
 
@@ -69,6 +70,7 @@ public final class Nodes {
       case Node.Union union -> columns.addAll(union.columns());
       case Node.Filter filter -> addColumns(filter.input(), columns);
       case Node.Sort sort -> addColumns(sort.input(), columns);
+case Node.Repeat repeat -> addColumns(repeat.input(), columns);
       case Node.Extend extend -> {
         addColumns(extend.input(), columns);
         columns.addAll(extend.definitions().keySet());
@@ -98,7 +100,7 @@ public final class Nodes {
   /** Returns the expressions of one operator. Keys and orders are always columns of its input. */
   public static Stream<Expr> expressions(Node node) {
     return switch (node) {
-      case Node.Scan _, Node.Rank _ -> Stream.empty();
+      case Node.Scan _, Node.Rank _, Node.Repeat _ -> Stream.empty();
       case Node.Values values -> values.rows().stream().flatMap(List::stream);
       case Node.Filter filter -> filter.conditions().stream();
       case Node.Extend extend -> extend.definitions().values().stream();
@@ -152,7 +154,8 @@ public final class Nodes {
                   .map(b -> new Node.Branch(input.apply(b.input()), Expr.map(b.values(), expr)))
                   .toList(),
               columns);
-      case Node.Rank rank -> rank.with(input.apply(rank.input()), rank.partition());
+      case Node.Repeat(var from, var times) -> new Node.Repeat(input.apply(from), times);
+case Node.Rank rank -> rank.with(input.apply(rank.input()), rank.partition());
       case Node.Sort(var from, var order, var offset, var limit) ->
           new Node.Sort(
               input.apply(from),

@@ -32,7 +32,8 @@ final class PredicatePushdown {
               node,
               conditions,
               c -> !aggregate.keys().isEmpty() && Exprs.readsOnly(c, aggregate.keys()));
-      case Node.Sort sort -> through(node, conditions, _ -> !sort.dropsRows());
+      case Node.Repeat _ -> through(node, conditions, _ -> true);
+case Node.Sort sort -> through(node, conditions, _ -> !sort.dropsRows());
       case Node.Rank rank ->
           through(
               PlaceBounds.tighten(rank, conditions),

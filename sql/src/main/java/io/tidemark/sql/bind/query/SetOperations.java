@@ -1,9 +1,11 @@
 package io.tidemark.sql.bind.query;
 
+import io.tidemark.plan.AggregateCall;
+import io.tidemark.expression.Functions;
+import java.util.Map;
 import com.google.common.collect.Streams;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
-import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
@@ -12,9 +14,7 @@ import io.tidemark.sql.bind.Output;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Node;
 import io.tidemark.sql.logical.Nodes;
-import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -42,8 +42,8 @@ final class SetOperations {
     Node rows =
         switch (operator) {
           case "UNION" -> union(first, second, columns);
-          case "INTERSECT" -> compare(JoinKind.SEMI, all, first, second, columns);
-          default -> compare(JoinKind.ANTI, all, first, second, columns);
+          case "INTERSECT" -> all ? count(true, first, second, columns) : compare(JoinKind.SEMI, first, second, columns);
+default -> all ? count(false, first, second, columns) : compare(JoinKind.ANTI, first, second, columns);
         };
     return new BoundQuery(
         all ? rows : Nodes.distinct(rows, columns), Output.withValues(left.outputs(), columns));
@@ -58,28 +58,25 @@ final class SetOperations {
     return new Node.Union(Stream.concat(earlier.stream(), Stream.of(second)).toList(), columns);
   }
 
-  /** With ALL, equal rows are numbered, so that the nth copy matches only an nth copy. */
-  private Node compare(
-      JoinKind kind, boolean all, Node.Branch first, Node.Branch second, List<ColumnRef> columns) {
-    if (all && binding.definesView()) {
-      throw SqlException.unsupported("INTERSECT ALL or EXCEPT ALL in a materialized view");
-    }
-    List<ColumnRef> leftKeys = new ArrayList<>(columns);
-    List<ColumnRef> rightKeys = new ArrayList<>(binding.ids().next(Exprs.types(columns)));
-    Node left = Nodes.extend(first.input(), Exprs.zip(leftKeys, first.values()));
+  private Node compare(JoinKind kind, Node.Branch first, Node.Branch second, List<ColumnRef> columns) {
+    List<ColumnRef> rightKeys = binding.ids().next(Exprs.types(columns));
+    Node left = Nodes.extend(first.input(), Exprs.zip(columns, first.values()));
     Node right = Nodes.extend(second.input(), Exprs.zip(rightKeys, second.values()));
-    if (all) {
-      left = numberCopies(left, leftKeys);
-      right = numberCopies(right, rightKeys);
-    }
-    return new Node.Join(kind, left, right, Exprs.notDistinct(leftKeys, rightKeys));
+    return new Node.Join(kind, left, right, Exprs.notDistinct(columns, rightKeys));
   }
 
-  /** Adds the number's column to {@code keys}. */
-  private Node numberCopies(Node rows, List<ColumnRef> keys) {
-    List<ColumnRef> partition = List.copyOf(keys);
-    keys.add(binding.ids().next(SqlType.BIGINT));
-    return new Node.Rank(
-        rows, partition, List.of(), Rel.Ranking.ROW_NUMBER, 0, Node.Rank.UNBOUNDED, keys.getLast());
+  /** With ALL, the numbers of a row's copies on both sides tell how often it is in the result. */
+  private Node count(boolean intersects, Node.Branch first, Node.Branch second, List<ColumnRef> columns) {
+    ColumnRef isFirst = binding.ids().next(SqlType.BOOLEAN);
+    Node both = new Node.Union(List.of(tagged(first, Exprs.TRUE), tagged(second, Exprs.FALSE)), Exprs.concat(columns, List.of(isFirst)));
+    List<ColumnRef> counts = binding.ids().next(List.of(SqlType.BIGINT, SqlType.BIGINT));
+    List<Node.Aggregation> calls = Stream.of(isFirst, Exprs.not(isFirst)).map(side -> new Node.Aggregation(AggregateCall.Function.COUNT, null, false, side)).toList();
+    ColumnRef times = binding.ids().next(SqlType.BIGINT);
+    Node counted = Nodes.extend(new Node.Aggregate(both, columns, Exprs.zip(counts, calls)), Map.of(times, Functions.call(intersects ? "least" : "-", List.copyOf(counts))));
+    return new Node.Repeat(Nodes.filter(counted, List.of(Exprs.test(">", times, Exprs.bigint(0)))), times);
+  }
+
+  private static Node.Branch tagged(Node.Branch branch, Expr tag) {
+    return new Node.Branch(branch.input(), Exprs.concat(branch.values(), List.of(tag)));
   }
 }

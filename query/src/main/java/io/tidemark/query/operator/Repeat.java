@@ -1,0 +1,18 @@
+package io.tidemark.query.operator;
+
+import io.tidemark.types.Batch;
+import io.tidemark.query.Step;
+
+/** Passes each row as often as one of its columns says. */
+public record Repeat(RowSource input, int timesColumn) implements RowSource {
+  @Override
+  public void open() {
+    input.open();
+  }
+
+  @Override
+  public Step next() {
+    Step step = input.next();
+    return step instanceof Step.Rows(Batch rows) ? new Step.Rows(rows.repeated(timesColumn)) : step;
+  }
+}
