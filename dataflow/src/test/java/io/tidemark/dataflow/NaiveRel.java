@@ -43,8 +43,11 @@ record NaiveRel(Engine engine) {
           union.inputs().stream().flatMap(input -> rows(input).stream()).toList();
       case Rel.Aggregate aggregate -> aggregate(aggregate);
       case Rel.Join join -> join(join);
-      case Rel.Repeat(Rel input, int times) -> rows(input).stream().flatMap(row -> Collections.nCopies(Integer.parseInt(row.get(times)), row).stream()).toList();
-case Rel.TopN topN -> top(topN);
+      case Rel.Repeat(Rel input, int times) ->
+          rows(input).stream()
+              .flatMap(row -> Collections.nCopies(Integer.parseInt(row.get(times)), row).stream())
+              .toList();
+      case Rel.TopN topN -> top(topN);
       case Rel.Sort _ -> throw new AssertionError("a view has no sort");
     };
   }

@@ -74,8 +74,8 @@ class RandomViewsTest {
         "SELECT k, t FROM %s a WHERE NOT EXISTS (SELECT 1 FROM events e WHERE e.v = a.k + 990)",
         "SELECT t FROM %s a WHERE v IN (SELECT v + 1 FROM events)",
         "SELECT DISTINCT ON (k) k, v FROM %s ORDER BY k, v DESC",
-"SELECT k, t FROM %s EXCEPT ALL SELECT k, t FROM bag WHERE v < 500",
-"SELECT k, count(*) FROM (SELECT k, v % 3 FROM %s INTERSECT ALL SELECT k, v % 2 FROM bag) x GROUP BY k",
+        "SELECT k, t FROM %s EXCEPT ALL SELECT k, t FROM bag WHERE v < 500",
+        "SELECT k, count(*) FROM (SELECT k, v % 3 FROM %s INTERSECT ALL SELECT k, v % 2 FROM bag) x GROUP BY k",
         "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY m) p FROM (SELECT k, v % 20 m, max(v), count(*) FROM %s GROUP BY 1, 2) g) r WHERE p <= 2",
         "SELECT * FROM (SELECT *, rank() OVER (PARTITION BY k ORDER BY c DESC) p FROM (SELECT k, v % 20 m, count(*) c, sum(v) FROM %s GROUP BY 1, 2) g) r WHERE p <= 2",
         "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY c DESC NULLS LAST, m) p FROM (SELECT k, v % 20 m, max(v) c, sum(v) FROM %s GROUP BY 1, 2) g) r WHERE p <= 3",
@@ -99,12 +99,15 @@ class RandomViewsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"bag", "keyed", "upserts", "grouped", "copied"})
+  @ValueSource(strings = {"bag", "keyed", "upserts", "grouped", "copied", "appended", "listed"})
   void aViewLoadsATableInPartsWhileItChanges(String input) {
     for (int seed = 0; seed < 10; seed++) {
       start(seed);
       engine.create(
           "CREATE MATERIALIZED VIEW grouped AS SELECT v, count(*) AS k FROM bag GROUP BY v HAVING count(*) < 3");
+      engine.create("CREATE MATERIALIZED VIEW appended AS SELECT k, v FROM events");
+      engine.create(
+          "CREATE MATERIALIZED VIEW listed AS SELECT DISTINCT ON (v) v, k FROM events ORDER BY v, k");
       engine.create("CREATE MATERIALIZED VIEW copied AS SELECT k, v FROM bag").commit();
       for (int epoch = 0; epoch < 120; epoch++) {
         changeInputs(8, 6);

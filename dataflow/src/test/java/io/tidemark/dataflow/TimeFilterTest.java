@@ -138,10 +138,19 @@ class TimeFilterTest {
 
   @Test
   void rowsThatAllExpireAtMidnightGoOverSeveralEpochs() {
-    Engine busy = new Engine(1, 1).limitFanOut(20_000).at(Instant.parse("2027-01-01T23:59:59Z"))
+    Engine busy =
+        new Engine(1, 1)
+            .limitFanOut(20_000)
+            .at(Instant.parse("2027-01-01T23:59:59Z"))
             .create(Sql.source("e", "ts timestamptz, n bigint"))
-            .create("CREATE MATERIALIZED VIEW v AS SELECT count(*), sum(n) FROM e WHERE ts >= current_date");
-    busy.insert("e", IntStream.range(0, 40_000).mapToObj(i -> "2027-01-01 12:00," + i).toArray(String[]::new)).commit();
+            .create(
+                "CREATE MATERIALIZED VIEW v AS SELECT count(*), sum(n) FROM e WHERE ts >= current_date");
+    busy.insert(
+            "e",
+            IntStream.range(0, 40_000)
+                .mapToObj(i -> "2027-01-01 12:00," + i)
+                .toArray(String[]::new))
+        .commit();
     busy.at(Instant.parse("2027-01-02T00:00:01Z")).step();
     assertThatThrownBy(() -> busy.read("v")).hasMessageContaining("a burst of");
     assertThat(busy.insert("e", "2027-01-02 00:00,7").commit().read("v")).containsExactly("1,7");

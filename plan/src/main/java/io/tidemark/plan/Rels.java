@@ -49,7 +49,7 @@ public final class Rels {
       case Rel.Project project ->
           new Rel.Project(inputs.getFirst(), Expr.map(project.expressions(), change));
       case Rel.Repeat repeat -> new Rel.Repeat(inputs.getFirst(), repeat.times());
-case Rel.Union _ -> new Rel.Union(inputs);
+      case Rel.Union _ -> new Rel.Union(inputs);
       case Rel.Aggregate group -> new Rel.Aggregate(inputs.getFirst(), group.keys(), group.calls());
       case Rel.Join join ->
           new Rel.Join(

@@ -14,7 +14,8 @@ import io.tidemark.types.SqlState;
 public record ViewError(
     RelationId view, SqlState state, String message, String example, long rows) {
   private static final String UNFINISHED_LOAD = "a table is only partly loaded";
-  private static final String BACKLOG = "a burst of joined or expiring rows is still being worked off";
+  private static final String BACKLOG =
+      "a burst of joined or expiring rows is still being worked off";
   private static final String TOO_LARGE = "a join has stopped because it would make more than ";
 
   /** Counts the shards' tables that a building view has begun to load and not finished. */
@@ -23,9 +24,7 @@ public record ViewError(
         view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, UNFINISHED_LOAD, "", tables);
   }
 
-  /**
-   * Counts the shards in which an operator has put off output that is too much for one epoch.
-   */
+  /** Counts the shards in which an operator has put off output that is too much for one epoch. */
   public static ViewError bursts(RelationId view, long shards) {
     return new ViewError(view, SqlState.CANNOT_CONNECT_NOW, BACKLOG, "", shards);
   }

@@ -52,8 +52,11 @@ final class Interpreter {
       }
       case Rel.Aggregate aggregate -> aggregate(aggregate);
       case Rel.Join join -> join(join);
-      case Rel.Repeat(Rel input, int times) -> run(input).stream().flatMap(row -> Collections.nCopies(Integer.parseInt(row.get(times)), row).stream()).toList();
-case Rel.TopN top -> topN(top);
+      case Rel.Repeat(Rel input, int times) ->
+          run(input).stream()
+              .flatMap(row -> Collections.nCopies(Integer.parseInt(row.get(times)), row).stream())
+              .toList();
+      case Rel.TopN top -> topN(top);
       case Rel.Sort sort ->
           run(sort.input()).stream()
               .sorted(comparator(sort.types(), sort.order()))

@@ -40,7 +40,7 @@ final class PlanText {
                   join.rightKeys(),
                   join.condition() == null ? "" : " and " + of(join.condition()));
       case Rel.Repeat repeat -> "repeat by " + repeat.times();
-case Rel.TopN top ->
+      case Rel.TopN top ->
           "top %d after %d per %s by %s"
               .formatted(top.limit(), top.offset(), top.partition(), order(top.order()));
       case Rel.Sort sort ->

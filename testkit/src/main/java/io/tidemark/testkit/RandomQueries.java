@@ -27,7 +27,8 @@ public final class RandomQueries {
 
   private String query(List<String> outer, int depth) {
     if (depth > 0 && random.nextInt(6) == 0) {
-      String operator = pick("union", "union all", "intersect", "except", "intersect all", "except all");
+      String operator =
+          pick("union", "union all", "intersect", "except", "intersect all", "except all");
       return "(%s) %s (%s)".formatted(query(outer, depth - 1), operator, query(outer, depth - 1));
     }
     List<String> own = new ArrayList<>();

@@ -29,7 +29,9 @@ public record Batch(Vector[] columns, int size, long @Nullable [] weights) {
   /** Returns the same rows, each as many times more often as a column of longs says. */
   public Batch repeated(int timesColumn) {
     long[] products = new long[size];
-    Arrays.setAll(products, row -> Math.multiplyExact(weight(row), ((LongVector) columns[timesColumn]).values[row]));
+    Arrays.setAll(
+        products,
+        row -> Math.multiplyExact(weight(row), ((LongVector) columns[timesColumn]).values[row]));
     return new Batch(columns, size, products);
   }
 

@@ -110,6 +110,13 @@ public sealed interface Node {
   /** Keeps the current rows of an upsert source, and when its other keys were deleted. */
   record Upserting(Input input, TableId table, TableId tombstones) implements Unary {}
 
+  /**
+   * Keeps a view's rows in chunks, if they are never retracted and no key could find them.
+   *
+   * @param counter holds how many chunks a shard has
+   */
+  record Appending(Input input, TableId table, TableId counter) implements Unary {}
+
   /** Keeps a view's rows, each with its count, where no aggregate's table can serve. */
   record Storing(Input input, TableId table) implements Unary {}
 }

@@ -121,7 +121,15 @@ final class ViewCompiler {
 
   /** Stores the rows in the shards where they already are, if their columns tell which. */
   private ViewGraph storedApart(List<Edge> rows) {
-    return stored(leftInPlace(rows));
+    Input input = leftInPlace(rows);
+    if (input.traits().retractable() || !(input.placement() instanceof Placement.Scattered)) {
+      return stored(input);
+    }
+    nodes.add(
+        new Node.Appending(
+            input, new TableId(view.id(), ViewGraph.STORED_PART, false), newTable(false)));
+    return new ViewGraph(
+        view, List.copyOf(nodes), Pipeline.identity(input.types()), input.traits());
   }
 
   /**
@@ -194,7 +202,7 @@ final class ViewCompiler {
               .or(() -> ConstantJoin.of(join).map(this::copies))
               .orElseGet(() -> List.of(joining(join)));
       case Rel.Repeat repeat -> List.of(repeating(repeat));
-case Rel.TopN topN -> List.of(ranking(topN));
+      case Rel.TopN topN -> List.of(ranking(topN));
       case Rel.Sort _ ->
           throw SqlException.unsupported("OFFSET or LIMIT of this form in a materialized view");
     };
@@ -284,7 +292,10 @@ case Rel.TopN topN -> List.of(ranking(topN));
 
   private Edge repeating(Rel.Repeat repeat) {
     Input input = leftInPlace(edges(repeat.input()));
-    return add(new Node.Repeating(input, repeat.times(), newTable(false)), input.types(), new Traits(input.placement(), null, input.traits().retractable()));
+    return add(
+        new Node.Repeating(input, repeat.times(), newTable(false)),
+        input.types(),
+        new Traits(input.placement(), null, input.traits().retractable()));
   }
 
   private Edge ranking(Rel.TopN topN) {

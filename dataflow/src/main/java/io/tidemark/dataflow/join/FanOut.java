@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.join;
 
 import io.tidemark.dataflow.scratch.Allowance;
+
 /** Adds up how many pairs some changes make, and roughly how many bytes those take. */
 final class FanOut {
-  
 
   private long pairs;
   private long bytes;
@@ -12,7 +12,8 @@ final class FanOut {
   void add(Changes changes, int key, long rows, long rowBytes) {
     pairs += changes.countOf(key) * rows;
     bytes +=
-        changes.countOf(key) * (rowBytes + Allowance.ROW_OVERHEAD_BYTES * rows) + changes.bytesOf(key) * rows;
+        changes.countOf(key) * (rowBytes + Allowance.ROW_OVERHEAD_BYTES * rows)
+            + changes.bytesOf(key) * rows;
   }
 
   long pairs() {

@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.join;
 
-import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;

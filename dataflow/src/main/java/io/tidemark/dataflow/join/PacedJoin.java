@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.join;
 
-import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
@@ -19,14 +19,11 @@ public final class PacedJoin {
   /** One epoch's changes in one shard that make more would take long, and fill the disks. */
   private static final long MAX_PAIRS = 250_000_000;
 
-  
-
   private final JoinOperator join;
   private final Backlog backlog;
   private final RelationId view;
   private final Allowance allowance;
   private final Consumer<ViewError> errors;
-  
 
   public PacedJoin(
       JoinOperator join, TableId backlog, FanOutBudget budget, Consumer<ViewError> errors) {
@@ -46,7 +43,7 @@ public final class PacedJoin {
     boolean wasBehind = !backlog.isEmpty();
     join.sendTo(output);
     allowance.beginTurn();
-for (int side = 0; side < inputs.size() && !backlog.isStopped(); side++) {
+    for (int side = 0; side < inputs.size() && !backlog.isStopped(); side++) {
       if (inputs.get(side).size() > 0) {
         admit(side, inputs.get(side), state);
       }
@@ -79,17 +76,11 @@ for (int side = 0; side < inputs.size() && !backlog.isStopped(); side++) {
   private void workOff(ShardWriter state) {
     Backlog.Entry entry = backlog.peek(state);
     allowance.pay(join.load(entry.side(), entry.changes(), state));
-    Backlog.Progress reached =
-        join.pair(
-            entry.side(),
-            backlog.progress(),
-            allowance::pay, state);
+    Backlog.Progress reached = join.pair(entry.side(), backlog.progress(), allowance::pay, state);
     if (reached == null) {
       backlog.remove(state);
     } else {
       backlog.pause(reached);
     }
   }
-
-  
 }

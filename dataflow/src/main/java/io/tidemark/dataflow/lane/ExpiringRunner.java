@@ -1,29 +1,29 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.scratch.Allowance;
-import java.util.Arrays;
-import io.tidemark.dataflow.scratch.FanOutBudget;
-import io.tidemark.types.RelationId;
-import io.tidemark.plan.ViewError;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.layout.CountedRows;
+import io.tidemark.dataflow.scratch.Allowance;
+import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.dataflow.time.Agenda;
 import io.tidemark.dataflow.time.Appointments;
 import io.tidemark.dataflow.time.ChunkAgenda;
 import io.tidemark.dataflow.time.Lifetimes;
 import io.tidemark.dataflow.time.RowAgenda;
+import io.tidemark.plan.ViewError;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
+import java.util.Arrays;
 import java.util.List;
 
 /** Passes on rows while their conditions on {@code now()} hold, and remembers when that changes. */
 final class ExpiringRunner implements NodeRunner {
   private final RelationId view;
-private final Allowance allowance;
-private final ErrorLog errors;
-private final CountedRows arriving;
+  private final Allowance allowance;
+  private final ErrorLog errors;
+  private final CountedRows arriving;
   private final CountedRows leaving;
   private final Lifetimes lifetimes;
   private final Agenda agenda;
@@ -31,9 +31,9 @@ private final CountedRows arriving;
   private final BytesVector presentCounts = new BytesVector();
 
   ExpiringRunner(Node.Expiring node, FanOutBudget budget, ErrorLog errors) {
-view = node.table().relation();
-allowance = new Allowance(budget, view);
-this.errors = errors;
+    view = node.table().relation();
+    allowance = new Allowance(budget, view);
+    this.errors = errors;
     arriving = new CountedRows(node.input().types(), node.input().key());
     leaving = new CountedRows(node.outputTypes(), List.of());
     lifetimes = new Lifetimes(node.conditions(), node.outputTypes().size());
@@ -45,10 +45,14 @@ this.errors = errors;
     Records records = inputs.getFirst();
     allowance.beginTurn();
     allowance.countInput(bytesOf(records.keys));
-    int fallenBehind = agenda.takeDue(turn.timeMicros(), turn.state(), (rows, counts) -> {
-          audience.publish(leaving.decode(rows, counts));
-          return allowance.pay(bytesOf(rows));
-        });
+    int fallenBehind =
+        agenda.takeDue(
+            turn.timeMicros(),
+            turn.state(),
+            (rows, counts) -> {
+              audience.publish(leaving.decode(rows, counts));
+              return allowance.pay(bytesOf(rows));
+            });
     errors.addCondition(ViewError.bursts(view, fallenBehind));
     if (records.size() > 0) {
       admit(arriving.decode(records.keys, records.values), turn, audience);
@@ -56,7 +60,8 @@ this.errors = errors;
   }
 
   private static long bytesOf(BytesVector rows) {
-    return Arrays.stream(rows.lengths, 0, rows.size).asLongStream().sum() + (long) Allowance.ROW_OVERHEAD_BYTES * rows.size;
+    return Arrays.stream(rows.lengths, 0, rows.size).asLongStream().sum()
+        + (long) Allowance.ROW_OVERHEAD_BYTES * rows.size;
   }
 
   private void admit(Batch batch, Turn turn, Audience audience) {

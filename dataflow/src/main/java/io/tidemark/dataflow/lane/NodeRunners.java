@@ -29,8 +29,11 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut) {
       case Node.Grouping node -> new GroupingRunner(node, rowsOf(task).reader());
       case Node.Upserting node -> new UpsertRunner(node, rowsOf(task).reader());
       case Node.Expiring node -> new ExpiringRunner(node, fanOut, errors);
-      case Node.Repeating node -> new OperatorRunner(node, (inputs, _, output) -> output.accept(inputs.getFirst().repeated(node.times())));
-case Node.Storing node -> new StoringRunner(node);
+      case Node.Repeating node ->
+          new OperatorRunner(
+              node, (inputs, _, output) -> output.accept(inputs.getFirst().repeated(node.times())));
+      case Node.Appending node -> new AppendingRunner(node, rowsOf(task).reader());
+      case Node.Storing node -> new StoringRunner(node);
       case Node.Joining node -> join(task.view(), node);
       case Node.Sifting node when node.input().placement() instanceof Placement.Funnelled ->
           new OperatorRunner(node, new CandidateFunnel(node.topN(), node.table()));

@@ -39,7 +39,9 @@ final class RowSender extends Sender {
             ? new Contenders(top.topN())
             : null;
     placing =
-        route.task().node() instanceof Node.Storing && !errors.skips(route.view())
+        (route.task().node() instanceof Node.Storing
+                    || route.task().node() instanceof Node.Appending)
+                && !errors.skips(route.view())
             ? new BitSet()
             : null;
     if (placing != null) {

@@ -24,7 +24,7 @@ import java.util.Optional;
  * same in every catalog that has the relation.
  */
 public sealed interface StoredLayout
-    permits GroupedLayout, ListedLayout, CountedLayout, KeyedLayout {
+    permits GroupedLayout, ListedLayout, ChunkedLayout, CountedLayout, KeyedLayout {
   static StoredLayout of(Catalog catalog, RelationId relation) {
     return switch (catalog.get(relation)) {
       case Relation.View view -> of(new ViewGraphs(catalog).of(view));
@@ -45,6 +45,7 @@ public sealed interface StoredLayout
               input.placement().shardColumns(),
               input.placement().shardColumns().size());
       case Node.Listing listing -> new ListedLayout(graph.relation(), listing, graph.output());
+      case Node.Appending appending -> new ChunkedLayout(graph.relation(), appending.table());
       case Node.Storing(Input input, TableId table) ->
           new CountedLayout(graph.relation(), table, input.placement(), input.key());
       default -> throw new InvariantViolation(graph.relation().name() + " ends without a table");
@@ -116,7 +117,7 @@ public sealed interface StoredLayout
   /** Like {@link #newDecoder}, for callers that go on past rows with errors. */
   RowReader newReader(BitSet wanted);
 
-  /** Returns the keys under which these rows are stored, unless they are groups. */
+  /** Returns the keys under which these rows are stored, unless they are groups or in chunks. */
   BytesVector keysOf(Batch rows);
 
   /** Returns a writer of a user's table, for one thread. */

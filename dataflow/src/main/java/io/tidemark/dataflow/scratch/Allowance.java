@@ -1,7 +1,11 @@
 package io.tidemark.dataflow.scratch;
 
 import io.tidemark.types.RelationId;
-/** What one operator may still emit in its turn: a multiple of its input, and then its view's budget. */
+
+/**
+ * What one operator may still emit in its turn: a multiple of its input, and then its view's
+ * budget.
+ */
 public final class Allowance {
   /** What a row costs on its way, besides its bytes. */
   public static final int ROW_OVERHEAD_BYTES = 32;

@@ -5,8 +5,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * How many bytes the joins and expiring rows of all lanes may emit in one stage, whose output waits on the
- * heap for the next. A view may take as much as it leaves, so none shuts out the others.
+ * How many bytes the joins and expiring rows of all lanes may emit in one stage, whose output waits
+ * on the heap for the next. A view may take as much as it leaves, so none shuts out the others.
  */
 public final class FanOutBudget {
   private final long totalBytes;

@@ -1,13 +1,13 @@
 package io.tidemark.dataflow.time;
 
-import java.util.function.BiPredicate;
-import java.util.function.BooleanSupplier;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 
 /** A shard's future changes, in an ordered table whose keys start with a time. */
 public abstract sealed class Agenda permits RowAgenda, ChunkAgenda {
@@ -29,10 +29,13 @@ public abstract sealed class Agenda permits RowAgenda, ChunkAgenda {
    *
    * @return 1 if it has fallen behind by that, -1 if it has caught up, and otherwise 0
    */
-  public abstract int takeDue(long nowMicros, ShardWriter state, BiPredicate<BytesVector, BytesVector> due);
+  public abstract int takeDue(
+      long nowMicros, ShardWriter state, BiPredicate<BytesVector, BytesVector> due);
 
-  /** Fills the keys and values with the entries up to a time, until a page is answered with false. */
-final boolean forEachPage(long nowMicros, int pageSize, ShardWriter state, BooleanSupplier page) {
+  /**
+   * Fills the keys and values with the entries up to a time, until a page is answered with false.
+   */
+  final boolean forEachPage(long nowMicros, int pageSize, ShardWriter state, BooleanSupplier page) {
     byte[] end = new byte[Varints.MAX_BYTES];
     KeyRange range =
         new KeyRange(new byte[] {1}, Arrays.copyOf(end, Varints.write(end, 0, nowMicros + 1)));
@@ -43,9 +46,9 @@ final boolean forEachPage(long nowMicros, int pageSize, ShardWriter state, Boole
       int count = state.scan(table, range, after, pageSize, keys, values);
       after = count == pageSize ? keys.bytes(count - 1) : null;
       if (count > 0 && !page.getAsBoolean() && after != null) {
-return false;
-}
-} while (after != null);
-return true;
+        return false;
+      }
+    } while (after != null);
+    return true;
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.time;
 
-import java.util.function.BiPredicate;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
@@ -11,6 +10,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
+import java.util.function.BiPredicate;
 
 /**
  * For rows that are never retracted. An epoch's changes that fall due within the same second share
@@ -18,8 +18,8 @@ import java.util.Arrays;
  *
  * <p>A key is the chunk's earliest time, the epoch's time and a number. The value has, for each
  * change, its time within the second, its weight, its row's length and its row. While some chunk is
- * only partly due, one more key holds the time up to which changes have been taken. Its lowest
- * bit says that some chunks are overdue.
+ * only partly due, one more key holds the time up to which changes have been taken. Its lowest bit
+ * says that some chunks are overdue.
  */
 public final class ChunkAgenda extends Agenda {
   private static final long CHUNK_MICROS = Timestamps.MICROS_PER_SECOND;
@@ -86,10 +86,12 @@ public final class ChunkAgenda extends Agenda {
     long earliest = Long.MAX_VALUE;
     int length = 0;
     int change = from;
-// A row's coming and going stay together, since chunks may be taken in different epochs.
-int row = NONE;
-    for (; change != NONE && (length < MAX_CHUNK_BYTES || changes.rows[change] == row); change = next[change]) {
-row = changes.rows[change];
+    // A row's coming and going stay together, since chunks may be taken in different epochs.
+    int row = NONE;
+    for (;
+        change != NONE && (length < MAX_CHUNK_BYTES || changes.rows[change] == row);
+        change = next[change]) {
+      row = changes.rows[change];
       values.reserveBytes(length + 3 * Varints.MAX_BYTES + rows.lengths[row]);
       int at =
           Varints.write(values.data, values.used + length, changes.times[change] % CHUNK_MICROS);
@@ -116,7 +118,12 @@ row = changes.rows[change];
     long before = Counts.read(found, 0);
     long takenUpTo = before >> 1;
     partlyTaken = false;
-    boolean level = forEachPage(nowMicros, PAGE_CHUNKS, state, () -> takePage(takenUpTo, nowMicros, state, due) || partlyTaken);
+    boolean level =
+        forEachPage(
+            nowMicros,
+            PAGE_CHUNKS,
+            state,
+            () -> takePage(takenUpTo, nowMicros, state, due) || partlyTaken);
     long after = !level ? 2 * takenUpTo + 1 : partlyTaken ? 2 * nowMicros : 0;
     if (after != before) {
       found.clear();
@@ -126,7 +133,11 @@ row = changes.rows[change];
     return (int) ((after & 1) - (before & 1));
   }
 
-  private boolean takePage(long afterMicros, long nowMicros, ShardWriter state, BiPredicate<BytesVector, BytesVector> due) {
+  private boolean takePage(
+      long afterMicros,
+      long nowMicros,
+      ShardWriter state,
+      BiPredicate<BytesVector, BytesVector> due) {
     dueRows.clear();
     dueCounts.clear();
     spentKeys.clear();

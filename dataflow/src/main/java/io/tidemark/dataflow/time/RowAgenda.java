@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.time;
 
-import java.util.function.BiPredicate;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
@@ -8,6 +7,7 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
+import java.util.function.BiPredicate;
 
 /** Has a key for each time and row, so that retracting a row frees its entries at once. */
 public final class RowAgenda extends Agenda {
@@ -53,24 +53,25 @@ public final class RowAgenda extends Agenda {
 
   @Override
   public int takeDue(long nowMicros, ShardWriter state, BiPredicate<BytesVector, BytesVector> due) {
-// A retraction must find its row as it is now, so nothing can wait.
-var _ = forEachPage(
-        nowMicros,
-        PAGE_ROWS,
-        state,
-        () -> {
-          scratch.clear();
-          for (int row = 0; row < keys.size; row++) {
-            int start = Varints.skip(keys.data, keys.starts[row]);
-            scratch.add(keys.data, start, keys.starts[row] + keys.lengths[row] - start);
-          }
-          var _ = due.test(scratch, values);
-          for (int row = 0; row < keys.size; row++) {
-            values.setNull(row);
-          }
-          state.put(table, keys, values);
-return true;
-});
-return 0;
+    // A retraction must find its row as it is now, so nothing can wait.
+    var _ =
+        forEachPage(
+            nowMicros,
+            PAGE_ROWS,
+            state,
+            () -> {
+              scratch.clear();
+              for (int row = 0; row < keys.size; row++) {
+                int start = Varints.skip(keys.data, keys.starts[row]);
+                scratch.add(keys.data, start, keys.starts[row] + keys.lengths[row] - start);
+              }
+              var _ = due.test(scratch, values);
+              for (int row = 0; row < keys.size; row++) {
+                values.setNull(row);
+              }
+              state.put(table, keys, values);
+              return true;
+            });
+    return 0;
   }
 }

@@ -1,7 +1,7 @@
 package io.tidemark.query.operator;
 
-import io.tidemark.types.Batch;
 import io.tidemark.query.Step;
+import io.tidemark.types.Batch;
 
 /** Passes each row as often as one of its columns says. */
 public record Repeat(RowSource input, int timesColumn) implements RowSource {

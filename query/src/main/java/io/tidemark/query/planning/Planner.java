@@ -95,7 +95,7 @@ final class Planner {
       case Rel.Project _ -> "Project";
       case Rel.Aggregate _ -> "Aggregate";
       case Rel.TopN _ -> "Rank";
-case Rel.Repeat _ -> "Repeat";
+      case Rel.Repeat _ -> "Repeat";
       case Rel.Sort sort when sort.order().isEmpty() ->
           sort.limit() == null && sort.offset() == null ? "Keep order" : "Limit";
       case Rel.Sort sort -> sort.limit() == null ? "Sort" : "Sort and limit";

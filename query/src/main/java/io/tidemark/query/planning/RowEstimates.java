@@ -36,7 +36,7 @@ final class RowEstimates {
       case Rel.Values values -> values.rows().size();
       case Rel.Filter filter -> of(filter.input()) * KEPT_SHARE;
       case Rel.Repeat repeat -> of(repeat.input());
-case Rel.Project project -> of(project.input());
+      case Rel.Project project -> of(project.input());
       case Rel.Union union -> union.inputs().stream().mapToDouble(this::of).sum();
       case Rel.Aggregate group -> group.keys().isEmpty() ? 1 : of(group.input()) * KEPT_SHARE;
       case Rel.Sort sort -> sort.limit() == null ? of(sort.input()) : LIMIT_ROWS;

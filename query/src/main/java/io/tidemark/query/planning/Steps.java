@@ -9,8 +9,8 @@ import io.tidemark.query.operator.Filter;
 import io.tidemark.query.operator.Grouper;
 import io.tidemark.query.operator.Project;
 import io.tidemark.query.operator.Ranker;
-import io.tidemark.query.operator.Repeat;
 import io.tidemark.query.operator.Rebatch;
+import io.tidemark.query.operator.Repeat;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.RowWindow;
 import io.tidemark.query.operator.Shape;
@@ -46,7 +46,7 @@ final class Steps {
                   .toList());
       case Rel.Sort sort -> with(needed, sort.order().stream().map(SortKey::column).toList());
       case Rel.Repeat repeat -> with(needed, List.of(repeat.times()));
-case Rel.TopN top -> Shape.whole(top.input().types()).needed();
+      case Rel.TopN top -> Shape.whole(top.input().types()).needed();
     };
   }
 
@@ -79,7 +79,7 @@ case Rel.TopN top -> Shape.whole(top.input().types()).needed();
             new Slice(execution, sorted.create(execution), RowWindow.of(execution, sort), shape);
       }
       case Rel.TopN top -> rank(top, input);
-case Rel.Repeat repeat -> execution -> new Repeat(input.create(execution), repeat.times());
+      case Rel.Repeat repeat -> execution -> new Repeat(input.create(execution), repeat.times());
     };
   }
 

@@ -52,7 +52,7 @@ public final class Nodes {
       case Node.Union union -> union.branches().stream().map(Node.Branch::input).toList();
       case Node.Rank rank -> List.of(rank.input());
       case Node.Sort sort -> List.of(sort.input());
-case Node.Repeat repeat -> List.of(repeat.input());
+      case Node.Repeat repeat -> List.of(repeat.input());
     };
   }
 
@@ -70,7 +70,7 @@ case Node.Repeat repeat -> List.of(repeat.input());
       case Node.Union union -> columns.addAll(union.columns());
       case Node.Filter filter -> addColumns(filter.input(), columns);
       case Node.Sort sort -> addColumns(sort.input(), columns);
-case Node.Repeat repeat -> addColumns(repeat.input(), columns);
+      case Node.Repeat repeat -> addColumns(repeat.input(), columns);
       case Node.Extend extend -> {
         addColumns(extend.input(), columns);
         columns.addAll(extend.definitions().keySet());
@@ -155,7 +155,7 @@ case Node.Repeat repeat -> addColumns(repeat.input(), columns);
                   .toList(),
               columns);
       case Node.Repeat(var from, var times) -> new Node.Repeat(input.apply(from), times);
-case Node.Rank rank -> rank.with(input.apply(rank.input()), rank.partition());
+      case Node.Rank rank -> rank.with(input.apply(rank.input()), rank.partition());
       case Node.Sort(var from, var order, var offset, var limit) ->
           new Node.Sort(
               input.apply(from),

@@ -48,7 +48,7 @@ final class Lowering {
       case Node.Union union -> union(union, needed);
       case Node.Rank rank -> rank(rank, needed);
       case Node.Sort sort -> sort(sort, needed);
-case Node.Repeat(var from, var times) -> {
+      case Node.Repeat(var from, var times) -> {
         Layout input = narrowed(from, Stream.concat(needed.stream(), Stream.of(times)));
         yield new Layout(new Rel.Repeat(input.rel(), input.positionOf(times)), input.values());
       }

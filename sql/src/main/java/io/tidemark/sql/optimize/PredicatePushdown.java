@@ -33,7 +33,7 @@ final class PredicatePushdown {
               conditions,
               c -> !aggregate.keys().isEmpty() && Exprs.readsOnly(c, aggregate.keys()));
       case Node.Repeat _ -> through(node, conditions, _ -> true);
-case Node.Sort sort -> through(node, conditions, _ -> !sort.dropsRows());
+      case Node.Sort sort -> through(node, conditions, _ -> !sort.dropsRows());
       case Node.Rank rank ->
           through(
               PlaceBounds.tighten(rank, conditions),

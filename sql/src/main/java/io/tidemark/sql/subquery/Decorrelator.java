@@ -126,8 +126,9 @@ final class Decorrelator {
           over(flatten(from), in -> new Node.Extend(in.node(), definitions));
       case Node.Aggregate(var from, var keys, var calls) ->
           over(flatten(from), in -> new Node.Aggregate(in.node(), in.keysAnd(keys), calls));
-      case Node.Repeat(var from, var times) -> over(flatten(from), in -> new Node.Repeat(in.node(), times));
-case Node.Rank rank ->
+      case Node.Repeat(var from, var times) ->
+          over(flatten(from), in -> new Node.Repeat(in.node(), times));
+      case Node.Rank rank ->
           over(flatten(rank.input()), in -> rank.with(in.node(), in.keysAnd(rank.partition())));
       case Node.Values _, Node.Scan _ ->
           throw new InvariantViolation(node + " cannot be correlated");

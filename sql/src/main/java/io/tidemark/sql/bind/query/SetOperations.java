@@ -1,9 +1,8 @@
 package io.tidemark.sql.bind.query;
 
-import io.tidemark.plan.AggregateCall;
-import io.tidemark.expression.Functions;
-import java.util.Map;
 import com.google.common.collect.Streams;
+import io.tidemark.expression.Functions;
+import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel.JoinKind;
@@ -16,6 +15,7 @@ import io.tidemark.sql.logical.Node;
 import io.tidemark.sql.logical.Nodes;
 import io.tidemark.types.SqlType;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Expresses UNION, INTERSECT and EXCEPT with UNION ALL, grouping and joins. */
@@ -42,8 +42,14 @@ final class SetOperations {
     Node rows =
         switch (operator) {
           case "UNION" -> union(first, second, columns);
-          case "INTERSECT" -> all ? count(true, first, second, columns) : compare(JoinKind.SEMI, first, second, columns);
-default -> all ? count(false, first, second, columns) : compare(JoinKind.ANTI, first, second, columns);
+          case "INTERSECT" ->
+              all
+                  ? count(true, first, second, columns)
+                  : compare(JoinKind.SEMI, first, second, columns);
+          default ->
+              all
+                  ? count(false, first, second, columns)
+                  : compare(JoinKind.ANTI, first, second, columns);
         };
     return new BoundQuery(
         all ? rows : Nodes.distinct(rows, columns), Output.withValues(left.outputs(), columns));
@@ -58,7 +64,8 @@ default -> all ? count(false, first, second, columns) : compare(JoinKind.ANTI, f
     return new Node.Union(Stream.concat(earlier.stream(), Stream.of(second)).toList(), columns);
   }
 
-  private Node compare(JoinKind kind, Node.Branch first, Node.Branch second, List<ColumnRef> columns) {
+  private Node compare(
+      JoinKind kind, Node.Branch first, Node.Branch second, List<ColumnRef> columns) {
     List<ColumnRef> rightKeys = binding.ids().next(Exprs.types(columns));
     Node left = Nodes.extend(first.input(), Exprs.zip(columns, first.values()));
     Node right = Nodes.extend(second.input(), Exprs.zip(rightKeys, second.values()));
@@ -66,14 +73,25 @@ default -> all ? count(false, first, second, columns) : compare(JoinKind.ANTI, f
   }
 
   /** With ALL, the numbers of a row's copies on both sides tell how often it is in the result. */
-  private Node count(boolean intersects, Node.Branch first, Node.Branch second, List<ColumnRef> columns) {
+  private Node count(
+      boolean intersects, Node.Branch first, Node.Branch second, List<ColumnRef> columns) {
     ColumnRef isFirst = binding.ids().next(SqlType.BOOLEAN);
-    Node both = new Node.Union(List.of(tagged(first, Exprs.TRUE), tagged(second, Exprs.FALSE)), Exprs.concat(columns, List.of(isFirst)));
+    Node both =
+        new Node.Union(
+            List.of(tagged(first, Exprs.TRUE), tagged(second, Exprs.FALSE)),
+            Exprs.concat(columns, List.of(isFirst)));
     List<ColumnRef> counts = binding.ids().next(List.of(SqlType.BIGINT, SqlType.BIGINT));
-    List<Node.Aggregation> calls = Stream.of(isFirst, Exprs.not(isFirst)).map(side -> new Node.Aggregation(AggregateCall.Function.COUNT, null, false, side)).toList();
+    List<Node.Aggregation> calls =
+        Stream.of(isFirst, Exprs.not(isFirst))
+            .map(side -> new Node.Aggregation(AggregateCall.Function.COUNT, null, false, side))
+            .toList();
     ColumnRef times = binding.ids().next(SqlType.BIGINT);
-    Node counted = Nodes.extend(new Node.Aggregate(both, columns, Exprs.zip(counts, calls)), Map.of(times, Functions.call(intersects ? "least" : "-", List.copyOf(counts))));
-    return new Node.Repeat(Nodes.filter(counted, List.of(Exprs.test(">", times, Exprs.bigint(0)))), times);
+    Node counted =
+        Nodes.extend(
+            new Node.Aggregate(both, columns, Exprs.zip(counts, calls)),
+            Map.of(times, Functions.call(intersects ? "least" : "-", List.copyOf(counts))));
+    return new Node.Repeat(
+        Nodes.filter(counted, List.of(Exprs.test(">", times, Exprs.bigint(0)))), times);
   }
 
   private static Node.Branch tagged(Node.Branch branch, Expr tag) {
