@@ -1,0 +1,46 @@
+# How long an epoch is
+
+## Problem
+A longer epoch writes a key that changes often only once, and spreads its barriers and fsyncs over more events. A
+shorter one shows events sooner. The main job must keep its freshness p99 within 500 ms, on as little CPU as it can.
+
+## How it was measured
+One run of the main job at full size on 8 cores, shortly before 8a5088d. A throwaway patch changed the length every 10
+seconds, so that each window holds one audit and all lengths meet the same tables. It also logged when each step of an
+epoch ended. Each length had two windows, but 150 ms only one. The compiler was still at work in the first two windows,
+which are the first for 200 ms in both rows.
+
+| epoch, ms | cores busy | freshness p50, ms | freshness p99, ms |
+| --- | --- | --- | --- |
+| 100 | 4.80, 4.66 | 141, 139 | 321, 220 |
+| 150 | 4.50 | 184 | 343 |
+| **200** | 4.75, 4.24 | 230, 219 | 350, 352 |
+| 200, with fetches that ignore the barrier | 4.78, 4.61 | 247, 240 | 384, 399 |
+| 300 | 4.25, 4.22 | 302, 304 | 470, 504 |
+
+When the last node ends each step, in ms after the barrier, as median and 95th percentile:
+
+| epoch, ms | rows sent | stage 1 | stage 2 and seal | replicas applied | committed |
+| --- | --- | --- | --- | --- | --- |
+| 100 | 3, 6 | 22, 50 | 28, 60 | 42, 87 | 50, 98 |
+| 200 | 6, 9 | 44, 67 | 54, 88 | 77, 130 | 87, 143 |
+| 300 | 7, 11 | 57, 82 | 69, 100 | 99, 137 | 111, 150 |
+
+## Choice
+200 ms stays. Keys have long tails, so length buys little: 300 ms takes about a tenth less CPU than 100 ms, and two
+windows of one length differ by as much. But 300 ms has no room under the target, and 200 ms has 150 ms.
+
+An earlier run of its own at 300 ms, on the build f7df602, agrees: 1.88 CPU seconds per million events with a p99 of
+530 ms, against 1.95 and 424 ms at 200 ms on 458a171.
+
+## Timing the last fetch
+A fetch that has caught up waits in the broker until it is worth its cost, for up to 50 ms. Whatever lies there when the
+barrier comes shows a whole epoch later. A lane knows when its next barrier is due, so it now lets no fetch wait past
+14 ms before that. This takes about 20 ms off the median and 40 ms off the p99, for one more fetch an epoch.
+
+Holding the barrier for a last fetch would gain another 14 ms. It was not built, since every commit would then wait for
+the slowest broker.
+
+## Wrong guess
+I expected the fsync to be much of the time to a commit, and planned to overlap it with applying. The fsync and the Raft
+record together take 10 ms. Nearly all the rest is CPU work, which overlapping cannot shorten.
