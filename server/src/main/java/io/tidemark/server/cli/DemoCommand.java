@@ -1,5 +1,6 @@
 package io.tidemark.server.cli;
 
+import io.tidemark.server.local.Layout;
 import io.tidemark.server.demo.Demo;
 import io.tidemark.server.local.ClusterDescription;
 import java.io.IOException;
@@ -47,8 +48,7 @@ final class DemoCommand implements Callable<Integer> {
             ClusterDescription.DEFAULT_NODES,
             basePort,
             NODE_MEMORY_BYTES,
-            SHARDS,
-            null);
+            SHARDS, null, Layout.onThisMachine(ClusterDescription.DEFAULT_NODES, basePort));
     new Demo(cluster, eventsPerSecond).run(Duration.ofSeconds(seconds));
     return 0;
   }

@@ -11,7 +11,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DemoCommand.class,
       ClusterCommand.class,
-      NodeCommand.class,
+      NodeCommand.class, NodesCommand.class,
       PrepareCommand.class,
       CredentialsCommand.class,
       BackupCommand.class

@@ -1,5 +1,6 @@
 package io.tidemark.server.local;
 
+import java.util.Objects;
 import io.tidemark.protocol.Grid;
 import io.tidemark.protocol.Role;
 import io.tidemark.server.backup.Restore;
@@ -17,7 +18,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that it takes to start a local cluster's nodes again.
+ * All that it takes to start one folder's nodes again.
  *
  * @param memoryBytes the budget of each node. Those of a large cluster that do not work get at
  *     least 2 GiB.
@@ -29,16 +30,15 @@ public record ClusterDescription(
     int basePort,
     long memoryBytes,
     int shards,
-    @Nullable String credentials) {
+    @Nullable String credentials, Layout layout) {
   public static final int DEFAULT_NODES = 3;
   public static final int DEFAULT_BASE_PORT = 5440;
   public static final int DEFAULT_SHARDS = 256;
 
   static final String HOST = "127.0.0.1";
-  private static final int COORDINATORS = 3;
+  
   private static final int PORTS_PER_NODE = 10;
-  private static final int LARGE_FROM_NODES = 17;
-  private static final int NODES_PER_GATEWAY = 50;
+  
   private static final int SHARDS_PER_NODE = 4;
   private static final long SERVER_BYTES = 2L << 30;
 
@@ -58,22 +58,21 @@ public record ClusterDescription(
     return Math.max(DEFAULT_SHARDS, SHARDS_PER_NODE * nodes);
   }
 
-  /** In a large cluster the first few nodes coordinate and serve, and the others only work. */
-  boolean isLarge() {
-    return nodes >= LARGE_FROM_NODES;
-  }
+  public ClusterDescription withNodes(int count) { return new ClusterDescription(clusterId, count, basePort, memoryBytes, shards, credentials, layout); }
+
+ static int peerPort(int basePort, int index) { return basePort + PORTS_PER_NODE * index + 1; }
 
   public String psqlCommand() {
-    return "psql -h %s -p %d -U tidemark".formatted(HOST, basePort);
+    return "psql -h %s -p %d -U tidemark".formatted(layout.host(), basePort);
   }
 
   public String consoleUrl() {
-    return "%s://%s:%d".formatted(credentials == null ? "http" : "https", HOST, peerPort(0) + 1);
+    return "%s://%s:%d".formatted(credentials == null ? "http" : "https", layout.host(), peerPort(0) + 1);
   }
 
   /** Fills the new nodes' folders from a backup. */
   public void restore(Restore backup, Path folder) {
-    int share = 0;
+    int share = layout.workersBefore();
     for (int index = 0; index < nodes; index++) {
       NodeConfig node = nodeConfig(index, folder);
       Node.restore(node, backup, share, node.workers());
@@ -86,46 +85,31 @@ public record ClusterDescription(
   }
 
   int peerPort(int index) {
-    return sqlPort(index) + 1;
+    return peerPort(basePort, index);
   }
 
   NodeConfig nodeConfig(int index, Path folder) {
     SortedMap<NodeId, String> coordinators = new TreeMap<>();
-    for (int i = 0; i < Math.min(nodes, COORDINATORS); i++) {
-      coordinators.put(name(i), peerAddress(i));
-    }
-    NodeId name = name(index);
-    int servers = isLarge() ? Math.max(COORDINATORS, nodes / NODES_PER_GATEWAY) : 0;
-    Set<Role> roles = usualRoles(coordinators.containsKey(name));
-    if (isLarge()) {
-      roles.remove(index < servers ? Role.WORKER : Role.GATEWAY);
-    }
-    return new NodeConfig(
+    layout.coordinators().forEach((name, address) -> coordinators.put(new NodeId(name), address));
+ NodeId name = layout.name(index);
+ return new NodeConfig(
         name,
-        clusterId,
-        roles,
+        clusterId, layout.roles(index),
         folder.resolve(name.name()),
         peerAddress(index),
         peerAddress(index),
-        new InetSocketAddress(InetAddress.ofLiteral(HOST), sqlPort(index)),
+        new InetSocketAddress(layout.host(), sqlPort(index)),
         coordinators,
         Set.of(),
-        // Each node stands for a machine, so that the copies of a shard go to different nodes.
-        name.name(),
-        "",
+        Objects.requireNonNullElse(layout.machine(), name.name()), layout.zone(),
         Math.ceilDiv(Runtime.getRuntime().availableProcessors(), nodes),
-        index < servers ? Math.max(memoryBytes, SERVER_BYTES) : memoryBytes,
+        index < layout.servers() ? Math.max(memoryBytes, SERVER_BYTES) : memoryBytes,
         shards,
-        nodes - servers,
+        layout.workers(),
         Grid.GROUPED_FROM,
         credentials == null ? null : new Credentials(Path.of(credentials)));
   }
 
   private String peerAddress(int index) {
-    return HOST + ":" + peerPort(index);
-  }
-
-  private static NodeId name(int index) {
-    return new NodeId("node" + (index + 1));
-  }
+    return layout.host() + ":" + peerPort(index); }
 }

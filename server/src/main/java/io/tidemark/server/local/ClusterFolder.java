@@ -76,16 +76,8 @@ public final class ClusterFolder {
    */
   public void create(ClusterDescription cluster, Runnable fill)
       throws IOException, InterruptedException {
-    List<NodeProcess> nodes = nodes(cluster);
-    for (NodeProcess node : nodes) {
-      if (holdsFiles(node.config().dataDir())) {
-        throw new CommandFailure(
-            "%s holds data, but %s is missing. Restore that file, or use another folder."
-                .formatted(node.config().dataDir(), descriptionFile));
-      }
-      node.checkPortsAreFree();
-    }
-    for (NodeProcess node : nodes) {
+    checkIsNew(cluster);
+ for (NodeProcess node : nodes(cluster)) {
       if (node.config().roles().contains(Role.COORDINATOR)) {
         Node.format(node.config());
       }
@@ -94,14 +86,17 @@ public final class ClusterFolder {
     describe(cluster);
   }
 
-  /** Starts the nodes that are not running, and returns once each of them serves SQL. */
+  /** Sets the folder up for nodes that join a cluster on other hosts. */
+ public void join(ClusterDescription cluster) throws IOException, InterruptedException { checkIsNew(cluster); describe(cluster); }
+
+ /** Starts the nodes that are not running, and returns once each of them serves SQL. */
   public void startMissingNodes(Duration timeout) throws IOException, InterruptedException {
     List<NodeProcess> missing =
         nodes(description()).stream().filter(node -> node.running().isEmpty()).toList();
     for (NodeProcess node : missing) {
       node.checkPortsAreFree();
     }
-    if (description().isLarge()) {
+    if (description().layout().isLarge()) {
       // Without the cache of classes the nodes only start more slowly, so a failure is just logged.
       new ProcessBuilder(NodeProcess.launcher(), "prepare")
           .redirectErrorStream(true)
@@ -117,8 +112,11 @@ public final class ClusterFolder {
     }
   }
 
-  public void stopNodes() throws InterruptedException {
-    List<NodeProcess> nodes = nodes(description());
+  public void stopNodes() throws InterruptedException { stop(nodes()); }
+
+ List<NodeProcess> nodes() { return nodes(description()); }
+
+ void stop(List<NodeProcess> nodes) throws InterruptedException {
     nodes.forEach(node -> node.running().ifPresent(ProcessHandle::destroy));
     if (!allStop(nodes)) {
       nodes.forEach(node -> node.running().ifPresent(ProcessHandle::destroyForcibly));
@@ -132,7 +130,18 @@ public final class ClusterFolder {
     return nodes(description()).stream().map(NodeProcess::status).toList();
   }
 
-  private static boolean allStop(List<NodeProcess> nodes) throws InterruptedException {
+  private void checkIsNew(ClusterDescription cluster) throws InterruptedException {
+    for (NodeProcess node : nodes(cluster)) {
+      if (holdsFiles(node.config().dataDir())) {
+        throw new CommandFailure(
+            "%s holds data, but %s is missing. Restore that file, or use another folder."
+                .formatted(node.config().dataDir(), descriptionFile));
+      }
+      node.checkPortsAreFree();
+    }
+ }
+
+ private static boolean allStop(List<NodeProcess> nodes) throws InterruptedException {
     long start = System.nanoTime();
     while (nodes.stream().anyMatch(node -> node.running().isPresent())) {
       if (System.nanoTime() - start > STOP_GRACE.toNanos()) {

@@ -75,9 +75,9 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
     }
   }
 
-  private static boolean isFree(int port) {
+  private boolean isFree(int port) {
     try (ServerSocket socket = new ServerSocket()) {
-      socket.bind(new InetSocketAddress(InetAddress.ofLiteral(ClusterDescription.HOST), port));
+      socket.bind(new InetSocketAddress(config.sqlAddress().getAddress(), port));
       return true;
     } catch (IOException e) {
       return false;
@@ -91,7 +91,7 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
     command.addAll(identity());
     command.addAll(settings());
     if (servesSql()) {
-      command.add("--http=" + (peerPort + 1));
+      command.add("--http=" + host() + ":" + (peerPort + 1));
     }
     if (config.credentials() != null) {
       command.add("--credentials=" + config.credentials().folder());
@@ -103,7 +103,9 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
     return Path.of(System.getProperty("tidemark.home"), "bin", "tidemark").toString();
   }
 
-  private List<String> identity() {
+  private String host() { return config.sqlAddress().getHostString(); }
+
+ private List<String> identity() {
     return List.of("--name=" + config.name(), "--cluster-id=" + config.clusterId());
   }
 
@@ -117,9 +119,9 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
         "--roles=" + String.join(",", roleNames()),
         "--coordinators=" + coordinators,
         "--listen=" + config.listen(),
-        "--sql=" + sqlPort(),
+        "--sql=" + host() + ":" + sqlPort(),
         "--machine=" + config.machine(),
-        "--lanes=" + config.lanes(),
+        "--zone=" + config.zone(), "--lanes=" + config.lanes(),
         "--memory=" + config.memoryBytes(),
         "--shards=" + config.shards(),
         "--workers=" + config.workers());

@@ -20,7 +20,7 @@ final class Readiness {
       throws IOException, InterruptedException {
     long start = System.nanoTime();
     for (NodeProcess node : started.stream().filter(NodeProcess::servesSql).toList()) {
-      for (Optional<String> obstacle = probe(node); obstacle.isPresent(); obstacle = probe(node)) {
+      for (Optional<String> obstacle = probe(node); obstacle.isPresent() && !wasRemoved(session, node); obstacle = probe(node)) {
         checkNoneExited(session, started);
         if (System.nanoTime() - start > timeout.toNanos()) {
           throw failure(
@@ -37,15 +37,17 @@ final class Readiness {
       throws IOException {
     for (NodeProcess node : started) {
       Optional<String> status = session.exitStatus(node);
-      if (status.isPresent()) {
+      if (status.isPresent() && !wasRemoved(session, node)) {
         throw failure(node, "exited with status " + status.get());
       }
     }
   }
 
-  /** Returns what keeps the node from answering a query, if anything does. */
+  private static boolean wasRemoved(NodeSession session, NodeProcess node) throws IOException { return session.exitStatus(node).equals(Optional.of("0")); }
+
+ /** Returns what keeps the node from answering a query, if anything does. */
   private static Optional<String> probe(NodeProcess node) {
-    try (Connection connection = LocalSql.connect(node.sqlPort(), PROBE_TIMEOUT);
+    try (Connection connection = LocalSql.connect(node.config().sqlAddress(), PROBE_TIMEOUT);
         var statement = connection.createStatement()) {
       statement.execute("SELECT current_epoch()");
       return Optional.empty();

@@ -35,7 +35,7 @@ class ClusterCommandsTest {
 
       cluster.down();
       assertThat(cluster.status()).allMatch(node -> node.pid().isEmpty());
-      assertThat(failureOf("cluster", "up", "--dir=" + dir, "--nodes=5")).contains("--nodes 3");
+      assertThat(failureOf("cluster", "up", "--dir=" + dir, "--shards=5")).contains("--shards 16");
       cluster.restart();
       assertThat(PostgresTools.psql(cluster.sqlPort(2), "SELECT n FROM kept")).isEqualTo("7");
     }
