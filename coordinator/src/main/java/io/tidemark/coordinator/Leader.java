@@ -135,6 +135,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     return herald;
   }
 
+  boolean awaitsCopies(NodeId node) {
+    return supervisor.awaitsCopies(node, state.placement());
+  }
+
   Steward steward() {
     return steward;
   }

@@ -173,6 +173,8 @@ final class Reporter {
       detail = peer.status.waitingFor();
     } else if (missing > 0) {
       detail = missing + " copies are not in sync";
+    } else if (inSync == 0 && leader.awaitsCopies(node)) {
+      detail = "it has yet to be given copies";
     } else {
       state = "up";
       detail = node.equals(self) ? leader.obstacle() : null;

@@ -129,7 +129,16 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Sends SIGKILL to the nodes at once, and returns when they are gone. */
   public void kill(int... nodes) {
-    signal("KILL", nodes);
+    end("KILL", nodes);
+  }
+
+  /** Sends SIGTERM to a node, and returns when it is gone. */
+  public void stop(int node) {
+    end("TERM", node);
+  }
+
+  private void end(String signal, int... nodes) {
+    signal(signal, nodes);
     List<Member> now;
     do {
       now = status();

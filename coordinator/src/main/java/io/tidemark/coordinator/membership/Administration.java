@@ -9,6 +9,7 @@ import io.tidemark.coordinator.state.Membership.Departure;
 import io.tidemark.protocol.Command.Administer;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.RequestId;
+import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.runtime.Codec;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.SqlException;
@@ -152,7 +153,12 @@ public final class Administration {
     if (holdNothing(List.copyOf(change.departures().keySet()))) {
       return;
     }
-    int copies = state.placement().shards().getFirst().homes().size();
+    long serving =
+        workers.up().stream()
+            .filter(node -> !departures.isDeparting(node))
+            .limit(ShardPlacement.COPIES)
+            .count();
+    long copies = Math.max(serving, state.placement().shards().getFirst().homes().size());
     long remaining = workers.up().stream().filter(node -> !next.isDeparting(node)).count();
     if (remaining < copies) {
       throw refusal(

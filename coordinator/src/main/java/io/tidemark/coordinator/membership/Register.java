@@ -20,6 +20,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +28,11 @@ import org.jspecify.annotations.Nullable;
  * coordinators are. None of it is durable.
  */
 public final class Register {
-  /** Nodes call every five seconds. */
-  private static final long PRESENT_NANOS = Duration.ofSeconds(11).toNanos();
+  /** Nodes call at least this often. */
+  private static final long CALL_NANOS = Duration.ofMillis(5500).toNanos();
+
+  private static final long PRESENT_NANOS = 2 * CALL_NANOS;
+  private static final long SEEK_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Coordinators, and nodes that are stopping, call several times a second. */
   private static final long RECENT_NANOS = Duration.ofMillis(600).toNanos();
@@ -41,6 +45,7 @@ public final class Register {
   private final SortedSet<NodeId> stopping = new TreeSet<>();
   private final Map<NodeId, Heard<CoordinatorStatus>> coordinators = new HashMap<>();
   private int publishedEra;
+  private long soughtNanos;
 
   private record Heard<T>(T message, long atNanos) {}
 
@@ -50,6 +55,7 @@ public final class Register {
     this.network = platform.network();
     this.log = log;
     this.firstAddresses = firstAddresses;
+    soughtNanos = clock.nanos();
   }
 
   public void accept(NodeId node, Presence presence) {
@@ -79,6 +85,24 @@ public final class Register {
   /** Returns the coordinators, or none if this node cannot tell yet. */
   public List<NodeId> voters() {
     return log.era().voters();
+  }
+
+  /**
+   * Now and then calls the coordinators and workers that do not call. One that has lost its disk
+   * knows only the coordinators that it was started with, and those may all be gone.
+   */
+  void seek(Map<NodeId, String> workers) {
+    if (log.era().number() > 1 && clock.nanos() - soughtNanos > SEEK_NANOS) {
+      soughtNanos = clock.nanos();
+      workers.forEach((node, address) -> {
+        if (!hasHeardOf(node)) {
+          network.introduce(node, address);
+        }
+      });
+      Stream.concat(voters().stream(), workers.keySet().stream())
+          .filter(node -> within(nodes.get(node), CALL_NANOS) == null)
+          .forEach(this::sendRoster);
+    }
   }
 
   /** Returns the latest word of a node that seems to be running. */

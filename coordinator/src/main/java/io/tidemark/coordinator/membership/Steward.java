@@ -19,6 +19,7 @@ public final class Steward {
   private final Network network;
   private final ReplicatedLog log;
   private final ClusterState state;
+  private final Register register;
   private final Succession succession;
   private final Departures departures;
   private final Administration administration;
@@ -32,6 +33,7 @@ public final class Steward {
     this.network = platform.network();
     this.log = log;
     this.state = state;
+    this.register = register;
     succession = new Succession(platform, log, state, register);
     departures = new Departures(network, state, register, succession);
     administration = new Administration(state, register, workers, departures);
@@ -49,6 +51,7 @@ public final class Steward {
   public void check() {
     succession.prepare();
     departures.answer();
+    register.seek(state.placement().addresses());
   }
 
   /** Returns why the generation should end at its next barrier, if somebody waits for that. */

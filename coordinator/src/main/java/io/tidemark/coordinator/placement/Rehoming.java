@@ -73,6 +73,11 @@ final class Rehoming {
         : spread(copies.homes(), usable);
   }
 
+  /** Returns whether these homes have been planned with the node in mind. */
+  boolean accountsFor(NodeId node, CopyIndex copies) {
+    return sites.containsKey(node) && settled.equals(copies.homes());
+  }
+
   List<List<NodeId>> spread(List<List<NodeId>> current, List<NodeId> usable) {
     observe(usable);
     if (!current.equals(settled)) {

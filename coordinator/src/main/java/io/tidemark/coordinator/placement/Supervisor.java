@@ -97,6 +97,11 @@ public final class Supervisor {
         .findFirst();
   }
 
+  /** Returns whether a worker without copies may yet be given some. */
+  public boolean awaitsCopies(NodeId node, Placement placement) {
+    return workers.isUp(node) && !rehoming.accountsFor(node, index(placement));
+  }
+
   /** Stops relying on a node that is up but holds commits back. */
   public void distrust(NodeId node) {
     if (workers.isUp(node)) {

@@ -1,12 +1,12 @@
 package io.tidemark.server.cli;
 
-import io.tidemark.server.local.Changes;
-import io.tidemark.server.local.Layout;
 import io.tidemark.server.backup.BackupFolder;
 import io.tidemark.server.backup.Restore;
+import io.tidemark.server.local.Changes;
 import io.tidemark.server.local.ClusterDescription;
 import io.tidemark.server.local.ClusterFolder;
 import io.tidemark.server.local.CommandFailure;
+import io.tidemark.server.local.Layout;
 import io.tidemark.server.local.NodeStatus;
 import java.io.Closeable;
 import java.io.IOException;
@@ -28,7 +28,12 @@ import tools.jackson.databind.json.JsonMapper;
 @Command(
     name = "cluster",
     description = "Runs a cluster on this machine, or this machine's part of one.",
-    subcommands = {ClusterCommand.Up.class, ClusterCommand.Down.class, ClusterCommand.Restart.class, ClusterCommand.Status.class})
+    subcommands = {
+      ClusterCommand.Up.class,
+      ClusterCommand.Down.class,
+      ClusterCommand.Restart.class,
+      ClusterCommand.Status.class
+    })
 final class ClusterCommand {
   @SuppressWarnings("NullAway.Init") // picocli fills in the options.
   static final class FolderOption {
@@ -55,7 +60,8 @@ final class ClusterCommand {
         names = "--nodes",
         paramLabel = "N",
         converter = Positive.class,
-        description = "The number of node processes. Default: 3, or 1 with --hosts. Another number grows or shrinks the cluster.")
+        description =
+            "The number of node processes. Default: 3, or 1 with --hosts. Another number grows or shrinks the cluster.")
     @Nullable Integer nodes;
 
     @Option(
@@ -103,20 +109,25 @@ final class ClusterCommand {
 
     @Mixin HostsOptions hosts = new HostsOptions();
 
- @Override
+    @Override
     public Integer call() throws IOException, InterruptedException {
       ClusterFolder folder = where.folder();
       try (Closeable _ = folder.lock()) {
         ClusterDescription cluster;
         if (folder.holdsCluster()) {
-          if (restore != null || hosts.create) { throw new CommandFailure(where.dir + " holds a cluster; --create and --restore need a new folder"); }
+          if (restore != null || hosts.create) {
+            throw new CommandFailure(
+                where.dir + " holds a cluster; --create and --restore need a new folder");
+          }
           cluster = updated(folder.description());
           folder.describe(cluster);
- } else if (hosts.areGiven() && !hosts.create) {
- if (restore != null) { throw new CommandFailure("--restore needs --create"); }
- cluster = fresh(shards);
- folder.join(cluster);
- } else {
+        } else if (hosts.areGiven() && !hosts.create) {
+          if (restore != null) {
+            throw new CommandFailure("--restore needs --create");
+          }
+          cluster = fresh(shards);
+          folder.join(cluster);
+        } else {
           Optional<Restore> backup =
               Optional.ofNullable(restore).map(BackupFolder::new).map(Restore::new);
           backup.ifPresent(found -> checkUnchanged("--shards", shards, found.origin().shards()));
@@ -125,7 +136,8 @@ final class ClusterCommand {
               cluster, () -> backup.ifPresent(found -> cluster.restore(found, where.dir)));
         }
         folder.startMissingNodes(Duration.ofSeconds(timeoutSeconds));
- new Changes(folder, Duration.ofSeconds(timeoutSeconds)).resize(Objects.requireNonNullElse(nodes, cluster.nodes()));
+        new Changes(folder, Duration.ofSeconds(timeoutSeconds))
+            .resize(Objects.requireNonNullElse(nodes, cluster.nodes()));
         System.out.println("The cluster is up. Connect with: " + cluster.psqlCommand());
         System.out.println("Its console is at " + cluster.consoleUrl());
       }
@@ -133,19 +145,26 @@ final class ClusterCommand {
     }
 
     private ClusterDescription fresh(@Nullable Integer shardCount) throws IOException {
- boolean spread = hosts.areGiven();
- int count = Objects.requireNonNullElse(nodes, spread ? 1 : ClusterDescription.DEFAULT_NODES);
- int port = Objects.requireNonNullElse(basePort, ClusterDescription.DEFAULT_BASE_PORT);
+      boolean spread = hosts.areGiven();
+      int count = Objects.requireNonNullElse(nodes, spread ? 1 : ClusterDescription.DEFAULT_NODES);
+      int port = Objects.requireNonNullElse(basePort, ClusterDescription.DEFAULT_BASE_PORT);
       long share = Math.max(MemorySize.LEAST_BYTES, MemorySize.halfOfThisMachine() / count);
       return new ClusterDescription(
-          spread ? hosts.clusterId() : UUID.randomUUID().toString(), count, port,
+          spread ? hosts.clusterId() : UUID.randomUUID().toString(),
+          count,
+          port,
           Objects.requireNonNullElse(memoryBytes, share),
-          Objects.requireNonNullElse(shardCount, ClusterDescription.defaultShards(count * Math.max(1, hosts.hosts.size()))),
-          credentialsOr(null), spread ? hosts.layout(count, port) : Layout.onThisMachine(count, port));
+          Objects.requireNonNullElse(
+              shardCount,
+              ClusterDescription.defaultShards(count * Math.max(1, hosts.hosts.size()))),
+          credentialsOr(null),
+          spread ? hosts.layout(count, port) : Layout.onThisMachine(count, port));
     }
 
     private ClusterDescription updated(ClusterDescription old) {
-      if (hosts.areGiven() && !hosts.clusterId().equals(old.clusterId())) { throw new CommandFailure(where.dir + " belongs to the cluster " + old.clusterId()); }
+      if (hosts.areGiven() && !hosts.clusterId().equals(old.clusterId())) {
+        throw new CommandFailure(where.dir + " belongs to the cluster " + old.clusterId());
+      }
       checkUnchanged("--base-port", basePort, old.basePort());
       checkUnchanged("--shards", shards, old.shards());
       return new ClusterDescription(
@@ -154,7 +173,8 @@ final class ClusterCommand {
           old.basePort(),
           Objects.requireNonNullElse(memoryBytes, old.memoryBytes()),
           old.shards(),
-          credentialsOr(old.credentials()), old.layout());
+          credentialsOr(old.credentials()),
+          old.layout());
     }
 
     private @Nullable String credentialsOr(@Nullable String otherwise) {
@@ -180,22 +200,30 @@ final class ClusterCommand {
     }
   }
 
-  @Command(name = "restart", description = "Restarts one node after the other, while the cluster goes on serving.")
- static final class Restart implements Callable<Integer> {
- @Mixin FolderOption where = new FolderOption();
+  @Command(
+      name = "restart",
+      description = "Restarts one node after the other, while the cluster goes on serving.")
+  static final class Restart implements Callable<Integer> {
+    @Mixin FolderOption where = new FolderOption();
 
- @Option(names = "--timeout", paramLabel = "SECONDS", converter = Positive.class, description = "How long each node may take to be up again. Default: ${DEFAULT-VALUE}.")
- int timeoutSeconds = 600;
+    @Option(
+        names = "--timeout",
+        paramLabel = "SECONDS",
+        converter = Positive.class,
+        description = "How long each node may take to be up again. Default: ${DEFAULT-VALUE}.")
+    int timeoutSeconds = 600;
 
- @Override
- public Integer call() throws IOException, InterruptedException {
- ClusterFolder folder = where.folder();
- try (Closeable _ = folder.lock()) { new Changes(folder, Duration.ofSeconds(timeoutSeconds)).restartInTurn(); }
- return 0;
- }
- }
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      ClusterFolder folder = where.folder();
+      try (Closeable _ = folder.lock()) {
+        new Changes(folder, Duration.ofSeconds(timeoutSeconds)).restartInTurn();
+      }
+      return 0;
+    }
+  }
 
- @Command(name = "status", description = "Lists the nodes.")
+  @Command(name = "status", description = "Lists the nodes.")
   static final class Status implements Runnable {
     private static final String ROW = "%-8s %-27s %-8s %-8s %s%n";
 

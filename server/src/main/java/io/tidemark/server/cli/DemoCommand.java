@@ -1,8 +1,8 @@
 package io.tidemark.server.cli;
 
-import io.tidemark.server.local.Layout;
 import io.tidemark.server.demo.Demo;
 import io.tidemark.server.local.ClusterDescription;
+import io.tidemark.server.local.Layout;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;
@@ -48,7 +48,9 @@ final class DemoCommand implements Callable<Integer> {
             ClusterDescription.DEFAULT_NODES,
             basePort,
             NODE_MEMORY_BYTES,
-            SHARDS, null, Layout.onThisMachine(ClusterDescription.DEFAULT_NODES, basePort));
+            SHARDS,
+            null,
+            Layout.onThisMachine(ClusterDescription.DEFAULT_NODES, basePort));
     new Demo(cluster, eventsPerSecond).run(Duration.ofSeconds(seconds));
     return 0;
   }

@@ -1,29 +1,41 @@
 package io.tidemark.server.cli;
 
-import java.util.ArrayList;
 import io.tidemark.server.local.CommandFailure;
+import io.tidemark.server.local.Layout;
+import io.tidemark.server.local.Layout.Host;
 import java.io.IOException;
 import java.net.InetAddress;
-import io.tidemark.server.local.Layout;
+import java.net.NetworkInterface;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import io.tidemark.server.local.Layout.Host;
-import java.net.NetworkInterface;
-import java.net.UnknownHostException;
 
 /** Options that make this machine's nodes one part of a cluster on many hosts. */
 final class HostsOptions {
-  @Option(names = "--hosts", split = ",", paramLabel = "HOST[/ZONE]", description = "All hosts of the cluster. Run the same command on each; --nodes then counts for one host.")
+  @Option(
+      names = "--hosts",
+      split = ",",
+      paramLabel = "HOST[/ZONE]",
+      description =
+          "All hosts of the cluster. Run the same command on each; --nodes then counts for one host.")
   List<String> hosts = List.of();
 
-  @Option(names = "--host", description = "This one among --hosts. Default: the one whose address this machine has.")
+  @Option(
+      names = "--host",
+      description = "This one among --hosts. Default: the one whose address this machine has.")
   @Nullable String host;
 
-  @Option(names = "--cluster-id", paramLabel = "ID", description = "With --hosts: the same on all of them.")
+  @Option(
+      names = "--cluster-id",
+      paramLabel = "ID",
+      description = "With --hosts: the same on all of them.")
   @Nullable String clusterId;
 
-  @Option(names = "--create", description = "With --hosts: makes a new cluster, rather than join one.")
+  @Option(
+      names = "--create",
+      description = "With --hosts: makes a new cluster, rather than join one.")
   boolean create;
 
   boolean areGiven() {
@@ -49,7 +61,9 @@ final class HostsOptions {
       }
     }
     if (own.size() != 1) {
-      throw new CommandFailure("this machine must be exactly one of --hosts, and is %d of them; name it with --host".formatted(own.size()));
+      throw new CommandFailure(
+          "this machine must be exactly one of --hosts, and is %d of them; name it with --host"
+              .formatted(own.size()));
     }
     return Layout.among(all, own.getFirst(), nodes, basePort);
   }
@@ -57,7 +71,8 @@ final class HostsOptions {
   private static Host parse(String entry) {
     String[] parts = entry.strip().split("/", 2);
     if (!parts[0].matches("[\\w.-]+")) {
-      throw new CommandFailure("'" + entry + "' is not HOST[/ZONE], with a name or an IPv4 address");
+      throw new CommandFailure(
+          "'" + entry + "' is not HOST[/ZONE], with a name or an IPv4 address");
     }
     return new Host(parts[0], parts.length > 1 ? parts[1] : "");
   }

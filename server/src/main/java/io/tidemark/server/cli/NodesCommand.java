@@ -1,19 +1,21 @@
 package io.tidemark.server.cli;
 
-import io.tidemark.server.local.CommandFailure;
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import io.tidemark.server.local.NodeCalls;
 import io.tidemark.protocol.NodeVerb;
-import java.sql.SQLException;
+import io.tidemark.server.local.CommandFailure;
+import io.tidemark.server.local.NodeCalls;
 import java.sql.Connection;
 import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** The commands on the nodes of a running cluster. Each is one SQL statement. */
-@Command(name = "nodes", description = "Lists, drains, removes or replaces the nodes of a running cluster.")
+@Command(
+    name = "nodes",
+    description = "Lists, drains, removes or replaces the nodes of a running cluster.")
 final class NodesCommand {
   private static final String ROW = "%-18s %-27s %-12s %6s %6s  %s%n";
 
@@ -21,10 +23,19 @@ final class NodesCommand {
   void list(@Mixin GatewayOptions gateway) {
     try (Connection connection = gateway.dataSource().getConnection();
         Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery("SELECT name, is_leader, roles, state, shards_led, copies_in_sync, coalesce(detail, '') FROM tidemark.nodes")) {
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT name, is_leader, roles, state, shards_led, copies_in_sync, coalesce(detail, '') FROM tidemark.nodes")) {
       System.out.printf(ROW, "NAME", "ROLES", "STATE", "LEADS", "COPIES", "DETAIL");
       while (rows.next()) {
-        System.out.printf(ROW, rows.getString(1) + (rows.getBoolean(2) ? " *" : ""), rows.getString(3), rows.getString(4), rows.getInt(5), rows.getInt(6), rows.getString(7));
+        System.out.printf(
+            ROW,
+            rows.getString(1) + (rows.getBoolean(2) ? " *" : ""),
+            rows.getString(3),
+            rows.getString(4),
+            rows.getInt(5),
+            rows.getInt(6),
+            rows.getString(7));
       }
     } catch (SQLException e) {
       throw new CommandFailure(String.valueOf(e.getMessage()));
@@ -32,27 +43,38 @@ final class NodesCommand {
   }
 
   @Command(name = "drain", description = "Moves all copies off the nodes.")
-  void drain(@Mixin GatewayOptions gateway, @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names) {
+  void drain(
+      @Mixin GatewayOptions gateway,
+      @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names) {
     call(gateway, NodeVerb.DRAIN_NODES, names);
   }
 
   @Command(name = "remove", description = "Drains the nodes, stops them and forgets them.")
-  void remove(@Mixin GatewayOptions gateway, @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names) {
+  void remove(
+      @Mixin GatewayOptions gateway,
+      @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names) {
     call(gateway, NodeVerb.REMOVE_NODES, names);
   }
 
   @Command(name = "add", description = "Undoes a drain or a removal.")
-  void add(@Mixin GatewayOptions gateway, @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names) {
+  void add(
+      @Mixin GatewayOptions gateway,
+      @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names) {
     call(gateway, NodeVerb.ADD_NODES, names);
   }
 
   @Command(name = "replace", description = "Removes OLD. If it is a coordinator, NEW becomes one.")
-  void replace(@Mixin GatewayOptions gateway, @Parameters(paramLabel = "OLD") String old, @Parameters(paramLabel = "NEW") String heir) {
+  void replace(
+      @Mixin GatewayOptions gateway,
+      @Parameters(paramLabel = "OLD") String old,
+      @Parameters(paramLabel = "NEW") String heir) {
     call(gateway, NodeVerb.REPLACE_NODE, List.of(old, heir));
   }
 
   @Command(name = "set-coordinators", description = "Makes these 1, 3 or 5 nodes the coordinators.")
-  void setCoordinators(@Mixin GatewayOptions gateway, @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names) {
+  void setCoordinators(
+      @Mixin GatewayOptions gateway,
+      @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names) {
     call(gateway, NodeVerb.SET_COORDINATORS, names);
   }
 

@@ -11,7 +11,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DemoCommand.class,
       ClusterCommand.class,
-      NodeCommand.class, NodesCommand.class,
+      NodeCommand.class,
+      NodesCommand.class,
       PrepareCommand.class,
       CredentialsCommand.class,
       BackupCommand.class

@@ -1,14 +1,14 @@
 package io.tidemark.server.local;
 
-import java.time.Duration;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.tidemark.protocol.NodeVerb;
-import java.sql.SQLException;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Resizes or restarts a folder's nodes while their cluster goes on serving. */
 public final class Changes {
@@ -33,7 +33,9 @@ public final class Changes {
       call(NodeVerb.ADD_NODES, old.nodes(), nodes);
       folder.describe(next);
       folder.startMissingNodes(timeout);
-      if (old.layout().coordinators().size() == 1 && old.nodes() < Layout.COORDINATORS && nodes >= Layout.COORDINATORS) {
+      if (old.layout().coordinators().size() == 1
+          && old.nodes() < Layout.COORDINATORS
+          && nodes >= Layout.COORDINATORS) {
         call(NodeVerb.SET_COORDINATORS, 0, Layout.COORDINATORS);
       }
     }
@@ -53,7 +55,8 @@ public final class Changes {
 
   private void call(NodeVerb verb, int fromIndex, int toIndex) {
     Layout layout = folder.description().layout();
-    List<String> names = IntStream.range(fromIndex, toIndex).mapToObj(i -> layout.name(i).name()).toList();
+    List<String> names =
+        IntStream.range(fromIndex, toIndex).mapToObj(i -> layout.name(i).name()).toList();
     try (Connection connection = connect(Duration.ZERO)) {
       NodeCalls.call(connection, verb, names);
     } catch (SQLException e) {
@@ -65,7 +68,9 @@ public final class Changes {
     long start = System.nanoTime();
     for (String obstacle = obstacle(); !obstacle.isEmpty(); obstacle = obstacle()) {
       if (System.nanoTime() - start > timeout.toNanos()) {
-        throw new CommandFailure("the restart has stopped, since not all nodes are up after %d s: %s".formatted(timeout.toSeconds(), obstacle));
+        throw new CommandFailure(
+            "the restart has stopped, since not all nodes are up after %d s: %s"
+                .formatted(timeout.toSeconds(), obstacle));
       }
       Thread.sleep(200);
     }
@@ -74,7 +79,9 @@ public final class Changes {
   private String obstacle() {
     try (Connection connection = connect(timeout);
         Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery("SELECT name || ' is ' || state FROM tidemark.nodes WHERE state NOT IN ('up', 'drained')")) {
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT name || ' is ' || state FROM tidemark.nodes WHERE state NOT IN ('up', 'drained')")) {
       return rows.next() ? rows.getString(1) : "";
     } catch (SQLException e) {
       return String.valueOf(e.getMessage());

@@ -1,6 +1,5 @@
 package io.tidemark.server.local;
 
-import java.util.Objects;
 import io.tidemark.protocol.Grid;
 import io.tidemark.protocol.Role;
 import io.tidemark.server.backup.Restore;
@@ -8,10 +7,10 @@ import io.tidemark.server.credentials.Credentials;
 import io.tidemark.server.node.Node;
 import io.tidemark.server.node.NodeConfig;
 import io.tidemark.types.NodeId;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,15 +29,16 @@ public record ClusterDescription(
     int basePort,
     long memoryBytes,
     int shards,
-    @Nullable String credentials, Layout layout) {
+    @Nullable String credentials,
+    Layout layout) {
   public static final int DEFAULT_NODES = 3;
   public static final int DEFAULT_BASE_PORT = 5440;
   public static final int DEFAULT_SHARDS = 256;
 
   static final String HOST = "127.0.0.1";
-  
+
   private static final int PORTS_PER_NODE = 10;
-  
+
   private static final int SHARDS_PER_NODE = 4;
   private static final long SERVER_BYTES = 2L << 30;
 
@@ -58,16 +58,22 @@ public record ClusterDescription(
     return Math.max(DEFAULT_SHARDS, SHARDS_PER_NODE * nodes);
   }
 
-  public ClusterDescription withNodes(int count) { return new ClusterDescription(clusterId, count, basePort, memoryBytes, shards, credentials, layout); }
+  public ClusterDescription withNodes(int count) {
+    return new ClusterDescription(
+        clusterId, count, basePort, memoryBytes, shards, credentials, layout);
+  }
 
- static int peerPort(int basePort, int index) { return basePort + PORTS_PER_NODE * index + 1; }
+  static int peerPort(int basePort, int index) {
+    return basePort + PORTS_PER_NODE * index + 1;
+  }
 
   public String psqlCommand() {
     return "psql -h %s -p %d -U tidemark".formatted(layout.host(), basePort);
   }
 
   public String consoleUrl() {
-    return "%s://%s:%d".formatted(credentials == null ? "http" : "https", layout.host(), peerPort(0) + 1);
+    return "%s://%s:%d"
+        .formatted(credentials == null ? "http" : "https", layout.host(), peerPort(0) + 1);
   }
 
   /** Fills the new nodes' folders from a backup. */
@@ -91,17 +97,19 @@ public record ClusterDescription(
   NodeConfig nodeConfig(int index, Path folder) {
     SortedMap<NodeId, String> coordinators = new TreeMap<>();
     layout.coordinators().forEach((name, address) -> coordinators.put(new NodeId(name), address));
- NodeId name = layout.name(index);
- return new NodeConfig(
+    NodeId name = layout.name(index);
+    return new NodeConfig(
         name,
-        clusterId, layout.roles(index),
+        clusterId,
+        layout.roles(index),
         folder.resolve(name.name()),
         peerAddress(index),
         peerAddress(index),
         new InetSocketAddress(layout.host(), sqlPort(index)),
         coordinators,
         Set.of(),
-        Objects.requireNonNullElse(layout.machine(), name.name()), layout.zone(),
+        Objects.requireNonNullElse(layout.machine(), name.name()),
+        layout.zone(),
         Math.ceilDiv(Runtime.getRuntime().availableProcessors(), nodes),
         index < layout.servers() ? Math.max(memoryBytes, SERVER_BYTES) : memoryBytes,
         shards,
@@ -111,5 +119,6 @@ public record ClusterDescription(
   }
 
   private String peerAddress(int index) {
-    return layout.host() + ":" + peerPort(index); }
+    return layout.host() + ":" + peerPort(index);
+  }
 }

@@ -77,7 +77,7 @@ public final class ClusterFolder {
   public void create(ClusterDescription cluster, Runnable fill)
       throws IOException, InterruptedException {
     checkIsNew(cluster);
- for (NodeProcess node : nodes(cluster)) {
+    for (NodeProcess node : nodes(cluster)) {
       if (node.config().roles().contains(Role.COORDINATOR)) {
         Node.format(node.config());
       }
@@ -87,9 +87,12 @@ public final class ClusterFolder {
   }
 
   /** Sets the folder up for nodes that join a cluster on other hosts. */
- public void join(ClusterDescription cluster) throws IOException, InterruptedException { checkIsNew(cluster); describe(cluster); }
+  public void join(ClusterDescription cluster) throws IOException, InterruptedException {
+    checkIsNew(cluster);
+    describe(cluster);
+  }
 
- /** Starts the nodes that are not running, and returns once each of them serves SQL. */
+  /** Starts the nodes that are not running, and returns once each of them serves SQL. */
   public void startMissingNodes(Duration timeout) throws IOException, InterruptedException {
     List<NodeProcess> missing =
         nodes(description()).stream().filter(node -> node.running().isEmpty()).toList();
@@ -112,11 +115,15 @@ public final class ClusterFolder {
     }
   }
 
-  public void stopNodes() throws InterruptedException { stop(nodes()); }
+  public void stopNodes() throws InterruptedException {
+    stop(nodes());
+  }
 
- List<NodeProcess> nodes() { return nodes(description()); }
+  List<NodeProcess> nodes() {
+    return nodes(description());
+  }
 
- void stop(List<NodeProcess> nodes) throws InterruptedException {
+  void stop(List<NodeProcess> nodes) throws InterruptedException {
     nodes.forEach(node -> node.running().ifPresent(ProcessHandle::destroy));
     if (!allStop(nodes)) {
       nodes.forEach(node -> node.running().ifPresent(ProcessHandle::destroyForcibly));
@@ -139,9 +146,9 @@ public final class ClusterFolder {
       }
       node.checkPortsAreFree();
     }
- }
+  }
 
- private static boolean allStop(List<NodeProcess> nodes) throws InterruptedException {
+  private static boolean allStop(List<NodeProcess> nodes) throws InterruptedException {
     long start = System.nanoTime();
     while (nodes.stream().anyMatch(node -> node.running().isPresent())) {
       if (System.nanoTime() - start > STOP_GRACE.toNanos()) {

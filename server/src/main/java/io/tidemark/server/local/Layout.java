@@ -1,12 +1,13 @@
 package io.tidemark.server.local;
 
-import java.util.List;
-import io.tidemark.types.NodeId;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.protocol.Role;
+import io.tidemark.types.NodeId;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Where one folder's nodes stand in their cluster. It is fixed when the folder is set up, so that
  * nodes keep their names and roles as others come and go.
@@ -37,30 +38,53 @@ public record Layout(
   /** One entry of a list of hosts. */
   public record Host(String address, String zone) {}
 
-  /** Lays out a cluster on loopback. In a large one the first few nodes serve, and the rest work. */
+  /**
+   * Lays out a cluster on loopback. In a large one the first few nodes serve, and the rest work.
+   */
   public static Layout onThisMachine(int nodes, int basePort) {
     SortedMap<String, String> coordinators = new TreeMap<>();
     for (int i = 0; i < (nodes < COORDINATORS ? 1 : COORDINATORS); i++) {
-      coordinators.put("node" + (i + 1), ClusterDescription.HOST + ":" + ClusterDescription.peerPort(basePort, i));
+      coordinators.put(
+          "node" + (i + 1),
+          ClusterDescription.HOST + ":" + ClusterDescription.peerPort(basePort, i));
     }
     boolean large = nodes >= LARGE_FROM_NODES;
     int servers = large ? Math.max(COORDINATORS, nodes / NODES_PER_GATEWAY) : 0;
-    return new Layout(ClusterDescription.HOST, "node", null, "", coordinators, servers, large ? servers : ALL, nodes - servers, 0);
+    return new Layout(
+        ClusterDescription.HOST,
+        "node",
+        null,
+        "",
+        coordinators,
+        servers,
+        large ? servers : ALL,
+        nodes - servers,
+        0);
   }
 
   /** Lays out one host's part of a cluster that has this many nodes on each host. */
   public static Layout among(List<Host> hosts, Host self, int nodes, int basePort) {
-    if (hosts.size() < COORDINATORS || hosts.stream().map(Host::address).distinct().count() < hosts.size()) {
+    if (hosts.size() < COORDINATORS
+        || hosts.stream().map(Host::address).distinct().count() < hosts.size()) {
       throw new CommandFailure("--hosts needs at least three hosts, and none twice");
     }
     SortedMap<String, String> coordinators = new TreeMap<>();
     for (Host host : hosts.subList(0, COORDINATORS)) {
-      coordinators.put(host.address + "-1", host.address + ":" + ClusterDescription.peerPort(basePort, 0));
+      coordinators.put(
+          host.address + "-1", host.address + ":" + ClusterDescription.peerPort(basePort, 0));
     }
     int place = hosts.indexOf(self);
     int servers = hosts.size() * nodes >= LARGE_FROM_NODES ? COORDINATORS : 0;
-    return new Layout(self.address, self.address + "-", self.address, self.zone, coordinators,
-        place < servers ? 1 : 0, 1, hosts.size() * nodes - servers, place * nodes - Math.min(place, servers));
+    return new Layout(
+        self.address,
+        self.address + "-",
+        self.address,
+        self.zone,
+        coordinators,
+        place < servers ? 1 : 0,
+        1,
+        hosts.size() * nodes - servers,
+        place * nodes - Math.min(place, servers));
   }
 
   boolean isLarge() {

@@ -1,5 +1,6 @@
 package io.tidemark.server.local;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -10,11 +11,20 @@ import java.time.Duration;
 public final class LocalSql {
   private LocalSql() {}
 
-  public static Connection connect(int port, Duration timeout) throws SQLException { return connect(new InetSocketAddress(ClusterDescription.HOST, port), timeout); }
+  public static Connection connect(int port, Duration timeout) throws SQLException {
+    return connect(
+        new InetSocketAddress(InetAddress.ofLiteral(ClusterDescription.HOST), port), timeout);
+  }
 
- /** Takes a timeout of zero for none. */
- static Connection connect(InetSocketAddress address, Duration timeout) throws SQLException {
- return DriverManager.getConnection("jdbc:postgresql://%s:%d/tidemark?user=tidemark&sslmode=%s&socketTimeout=%d".formatted(address.getHostString(), address.getPort(), address.getAddress().isLoopbackAddress() ? "disable" : "prefer", timeout.toSeconds()),
+  /** Takes a timeout of zero for none. */
+  static Connection connect(InetSocketAddress address, Duration timeout) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://%s:%d/tidemark?user=tidemark&sslmode=%s&socketTimeout=%d"
+            .formatted(
+                address.getHostString(),
+                address.getPort(),
+                address.getAddress().isLoopbackAddress() ? "disable" : "prefer",
+                timeout.toSeconds()),
         null,
         System.getenv("PGPASSWORD"));
   }

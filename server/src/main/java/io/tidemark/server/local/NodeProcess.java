@@ -3,7 +3,6 @@ package io.tidemark.server.local;
 import io.tidemark.protocol.Role;
 import io.tidemark.server.node.NodeConfig;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -103,9 +102,11 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
     return Path.of(System.getProperty("tidemark.home"), "bin", "tidemark").toString();
   }
 
-  private String host() { return config.sqlAddress().getHostString(); }
+  private String host() {
+    return config.sqlAddress().getHostString();
+  }
 
- private List<String> identity() {
+  private List<String> identity() {
     return List.of("--name=" + config.name(), "--cluster-id=" + config.clusterId());
   }
 
@@ -121,7 +122,8 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
         "--listen=" + config.listen(),
         "--sql=" + host() + ":" + sqlPort(),
         "--machine=" + config.machine(),
-        "--zone=" + config.zone(), "--lanes=" + config.lanes(),
+        "--zone=" + config.zone(),
+        "--lanes=" + config.lanes(),
         "--memory=" + config.memoryBytes(),
         "--shards=" + config.shards(),
         "--workers=" + config.workers());

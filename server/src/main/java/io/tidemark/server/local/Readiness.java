@@ -20,7 +20,9 @@ final class Readiness {
       throws IOException, InterruptedException {
     long start = System.nanoTime();
     for (NodeProcess node : started.stream().filter(NodeProcess::servesSql).toList()) {
-      for (Optional<String> obstacle = probe(node); obstacle.isPresent() && !wasRemoved(session, node); obstacle = probe(node)) {
+      for (Optional<String> obstacle = probe(node);
+          obstacle.isPresent() && !wasRemoved(session, node);
+          obstacle = probe(node)) {
         checkNoneExited(session, started);
         if (System.nanoTime() - start > timeout.toNanos()) {
           throw failure(
@@ -43,9 +45,11 @@ final class Readiness {
     }
   }
 
-  private static boolean wasRemoved(NodeSession session, NodeProcess node) throws IOException { return session.exitStatus(node).equals(Optional.of("0")); }
+  private static boolean wasRemoved(NodeSession session, NodeProcess node) throws IOException {
+    return session.exitStatus(node).equals(Optional.of("0"));
+  }
 
- /** Returns what keeps the node from answering a query, if anything does. */
+  /** Returns what keeps the node from answering a query, if anything does. */
   private static Optional<String> probe(NodeProcess node) {
     try (Connection connection = LocalSql.connect(node.config().sqlAddress(), PROBE_TIMEOUT);
         var statement = connection.createStatement()) {

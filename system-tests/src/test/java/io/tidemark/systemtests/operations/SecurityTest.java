@@ -104,6 +104,7 @@ class SecurityTest {
         "ALTER USER reader SUPERUSER",
         "ALTER USER tidemark PASSWORD 'x'",
         "SELECT release_epoch(1)",
+        "SELECT drain_nodes('node1')",
         "BEGIN READ WRITE; DROP MATERIALIZED VIEW by_item; COMMIT"
       })
   void readerChangesNothing(String sql) throws SQLException {

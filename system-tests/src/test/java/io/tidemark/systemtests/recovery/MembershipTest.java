@@ -1,18 +1,18 @@
 package io.tidemark.systemtests.recovery;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.testkit.FreePorts;
-import java.util.List;
-import io.tidemark.testkit.LocalCluster;
-import java.nio.file.Path;
-import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.testkit.Commands;
+import io.tidemark.testkit.FreePorts;
+import io.tidemark.testkit.LocalCluster;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,12 +23,16 @@ class MembershipTest {
   @Test
   void aClusterGrowsRestartsAndLosesItsFirstNodeWhileAClientWrites() throws Exception {
     try (LocalCluster cluster = LocalCluster.start(dir, LocalCluster.Options.SMALL.withNodes(1))) {
-      try (Connection connection = cluster.connect(0); Statement statement = connection.createStatement()) { statement.execute("CREATE TABLE counter (n int); INSERT INTO counter VALUES (0)"); }
+      try (Connection connection = cluster.connect(0);
+          Statement statement = connection.createStatement()) {
+        statement.execute("CREATE TABLE counter (n int); INSERT INTO counter VALUES (0)");
+      }
       cluster.resize(3);
       assertThat(failureOf(cluster, "drain", "node9")).contains("no node \"node9\"");
       assertThat(failureOf(cluster, "remove", "node1")).contains("a coordinator");
       AtomicBoolean done = new AtomicBoolean();
-      CompletableFuture<Integer> increments = CompletableFuture.supplyAsync(() -> increment(cluster, done), Thread::startVirtualThread);
+      CompletableFuture<Integer> increments =
+          CompletableFuture.supplyAsync(() -> increment(cluster, done), Thread::startVirtualThread);
 
       cluster.restartInTurn();
       assertThat(failureOf(cluster, "drain", "node1")).contains("start another first");
@@ -38,13 +42,24 @@ class MembershipTest {
 
       done.set(true);
       assertThat(increments.get()).isPositive();
-      assertThat(query(cluster, 3, "SELECT n FROM counter")).containsExactly(increments.get().toString());
-      assertThat(query(cluster, 3, "SELECT name, roles, copies_in_sync FROM tidemark.nodes ORDER BY name"))
-          .containsExactly("node2|coordinator,worker,gateway|16", "node3|coordinator,worker,gateway|16", "node4|coordinator,worker,gateway|16");
+      assertThat(query(cluster, 3, "SELECT n FROM counter"))
+          .containsExactly(increments.get().toString());
+      assertThat(
+              query(
+                  cluster,
+                  3,
+                  "SELECT name, roles, copies_in_sync FROM tidemark.nodes ORDER BY name"))
+          .containsExactly(
+              "node2|coordinator,worker,gateway|16",
+              "node3|coordinator,worker,gateway|16",
+              "node4|coordinator,worker,gateway|16");
 
       cluster.down();
+      // It was started with the first node as its only coordinator.
+      Commands.run("rm", "-r", cluster.members().get(1).dataDir().toString()).checkedOutput();
       cluster.restart();
-      assertThat(query(cluster, 1, "SELECT n FROM counter")).containsExactly(increments.get().toString());
+      assertThat(query(cluster, 1, "SELECT n FROM counter"))
+          .containsExactly(increments.get().toString());
     }
   }
 
@@ -54,16 +69,32 @@ class MembershipTest {
     List<String> hosts = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
     try {
       hosts.stream()
-          .map(host -> CompletableFuture.supplyAsync(() ->
-              Commands.run(Commands.tidemark("cluster", "up", "--dir=" + dir.resolve(host), "--host=" + host, "--hosts=127.0.0.1/a,127.0.0.2/b,127.0.0.3/b",
-                  "--cluster-id=shop", "--create", "--base-port=" + port, "--memory=1g", "--shards=16")), Thread::startVirtualThread))
+          .map(host ->
+              CompletableFuture.supplyAsync(
+                  () ->
+                      Commands.run(
+                          Commands.tidemark(
+                              "cluster",
+                              "up",
+                              "--dir=" + dir.resolve(host),
+                              "--host=" + host,
+                              "--hosts=127.0.0.1/a,127.0.0.2/b,127.0.0.3/b",
+                              "--cluster-id=shop",
+                              "--create",
+                              "--base-port=" + port,
+                              "--memory=1g",
+                              "--shards=16")),
+                  Thread::startVirtualThread))
           .toList()
           .forEach(started -> started.join().checkedOutput());
 
-      assertThat(Commands.run(Commands.tidemark("nodes", "list", "--gateway=127.0.0.2:" + port)).checkedOutput())
+      assertThat(
+              Commands.run(Commands.tidemark("nodes", "list", "--gateway=127.0.0.2:" + port))
+                  .checkedOutput())
           .contains("127.0.0.1-1", "127.0.0.2-1", "127.0.0.3-1");
     } finally {
-      hosts.forEach(host -> Commands.run(Commands.tidemark("cluster", "down", "--dir=" + dir.resolve(host))));
+      hosts.forEach(
+          host -> Commands.run(Commands.tidemark("cluster", "down", "--dir=" + dir.resolve(host))));
     }
   }
 
@@ -103,7 +134,10 @@ class MembershipTest {
     return result.errors();
   }
 
-  private static List<String> query(LocalCluster cluster, int node, String sql) throws SQLException {
- try (Connection connection = cluster.connect(node)) { return Rows.of(connection, sql); }
- }
+  private static List<String> query(LocalCluster cluster, int node, String sql)
+      throws SQLException {
+    try (Connection connection = cluster.connect(node)) {
+      return Rows.of(connection, sql);
+    }
+  }
 }
