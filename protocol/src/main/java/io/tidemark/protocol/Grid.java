@@ -1,6 +1,11 @@
 package io.tidemark.protocol;
 
 import io.tidemark.types.NodeId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -19,14 +24,15 @@ public record Grid(List<List<NodeId>> groups) {
   public static final int GROUPED_FROM = 96;
 
   /**
-   * Returns the grid of the next generation, which is this one for as long as it fits.
+   * Returns the grid of the next generation. Until the cluster has changed in size by about a
+   * quarter, members keep their seats.
    *
    * @param members with those of one machine next to each other
    */
   public Grid next(List<NodeId> members, int groupedFrom) {
-    Set<NodeId> seated = groups.stream().flatMap(List::stream).collect(Collectors.toSet());
-    if (seated.containsAll(members) && 4L * members.size() >= 3L * seated.size()) {
-      return this;
+    int square = groups.size() * groups.size();
+    if (!isDirect() && Math.abs(members.size() - square) <= square / 4 + groups.size()) {
+      return seating(members);
     }
     if (members.size() < groupedFrom) {
       return DIRECT;
@@ -37,6 +43,23 @@ public record Grid(List<List<NodeId>> groups) {
         IntStream.range(0, count)
             .mapToObj(i -> List.copyOf(members.subList(i * size / count, (i + 1) * size / count)))
             .toList());
+  }
+
+  /** Gives newcomers the seats of absent workers, and then further ones in the smallest groups. */
+  private Grid seating(List<NodeId> members) {
+    Set<NodeId> seated = groups.stream().flatMap(List::stream).collect(Collectors.toSet());
+    Set<NodeId> present = new HashSet<>(members);
+    Iterator<NodeId> newcomers = members.stream().filter(node -> !seated.contains(node)).iterator();
+    List<List<NodeId>> next = new ArrayList<>();
+    for (List<NodeId> group : groups) {
+      List<NodeId> seats = new ArrayList<>(group);
+      seats.replaceAll(
+          node -> present.contains(node) || !newcomers.hasNext() ? node : newcomers.next());
+      next.add(seats);
+    }
+    newcomers.forEachRemaining(
+        node -> Collections.min(next, Comparator.comparingInt(List::size)).add(node));
+    return new Grid(next);
   }
 
   public boolean isDirect() {
