@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.Tempo;
+import io.tidemark.storage.Store;
 import io.tidemark.types.RelationId;
 import io.tidemark.worker.Lane;
 import io.tidemark.worker.WorkerContext;
@@ -39,8 +40,8 @@ final class SourcePump {
   private final Share share;
   private final Tempo tempo;
   private final Listener listener;
-  private final long maxEpochBytes;
   private @Nullable Epoch open;
+  private long maxEpochBytes;
   private long flushedBytes;
   private boolean stepping;
   private int events;
@@ -61,8 +62,6 @@ final class SourcePump {
     this.lane = context.lanes().get(share.lane());
     this.share = share;
     this.listener = listener;
-    this.maxEpochBytes =
-        context.store().memoryBudgetBytes() / STORE_BYTES_PER_EPOCH_BYTE / context.lanes().size();
     this.refreshedNanos = context.clock().nanos() - BACKLOG_REFRESH_NANOS;
   }
 
@@ -82,6 +81,7 @@ final class SourcePump {
       open = next;
       events = 0;
       flushedBytes = 0;
+      maxEpochBytes = roomInMemory();
       lane.intake()
           .open(next.plan, next.program.catalog(), next.program.plan()::columnsRead, share);
       lane.intake().aimAt(lastCallNanos);
@@ -95,6 +95,13 @@ final class SourcePump {
   /** Safe from any thread. */
   SortedMap<RelationId, Long> oldestUnreadMillis() {
     return oldestUnreadMillis;
+  }
+
+  /** The leader's budget follows the pressure too, but only some epochs later. */
+  private long roomInMemory() {
+    Store store = context.store();
+    long whole = store.memoryBudgetBytes() / STORE_BYTES_PER_EPOCH_BYTE / context.lanes().size();
+    return (long) (whole * Math.max(0, 1 - store.usage().pressure()));
   }
 
   private void runOnLane(Runnable task) {
@@ -111,12 +118,12 @@ final class SourcePump {
     Dataflow dataflow = epoch.program.forSources(share.lane());
     long bytes = flushedBytes + dataflow.pendingBytes();
     int read =
-        bytes < maxEpochBytes && events < epoch.plan.eventBudget()
+        bytes <= maxEpochBytes && events < epoch.plan.eventBudget()
             ? lane.intake().poll(dataflow, epoch.plan.eventBudget() - events)
             : 0;
     events += read;
     // Half of the room is kept for live events, which come all through the epoch.
-    read += bytes < maxEpochBytes / 2 ? lane.intake().pollReplays(dataflow) : 0;
+    read += bytes <= maxEpochBytes / 2 ? lane.intake().pollReplays(dataflow) : 0;
     if (dataflow.pendingBytes() > FLUSH_BYTES) {
       flushedBytes += dataflow.pendingBytes();
       Dataflow.Output output = dataflow.flush();
