@@ -277,7 +277,11 @@ public final class ClusterClient implements Cluster {
         switch (ddl) {
           case Statement.Create create -> List.of(create.relation());
           case Statement.Replace replace -> replace.versions();
-          case Statement.Drop _, Statement.PauseSource _, Statement.ChangeUser _ -> List.of();
+          case Statement.Drop _,
+              Statement.PauseSource _,
+              Statement.ReconnectSource _,
+              Statement.ChangeUser _ ->
+              List.of();
         };
     if (added.stream().anyMatch(Relation.View.class::isInstance)) {
       DataflowPlan.of(snapshot.catalog().adding(added, List.of()), snapshot.shardCount()).check();

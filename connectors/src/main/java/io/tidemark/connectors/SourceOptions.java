@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Reads the options of {@code CREATE SOURCE}, and notices those that nobody asked for. */
 public final class SourceOptions {
@@ -26,6 +27,18 @@ public final class SourceOptions {
 
   public String text(String name) {
     return optionalText(name).orElseThrow(() -> error("option \"" + name + "\" is required"));
+  }
+
+  /**
+   * Reads one of a few words, in either case, and returns it as it is listed. The first is the
+   * default.
+   */
+  public String choice(String name, String... words) {
+    String given = optionalText(name).orElse(words[0]);
+    return Stream.of(words)
+        .filter(given::equalsIgnoreCase)
+        .findFirst()
+        .orElseThrow(() -> invalid(name, "one of " + String.join(", ", words)));
   }
 
   public long number(String name, long fallback, long min, long max) {
@@ -73,7 +86,7 @@ public final class SourceOptions {
     }
   }
 
-  private static SqlException error(String message) {
+  public static SqlException error(String message) {
     return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
   }
 }

@@ -37,7 +37,7 @@ class StandardConnectorsTest {
 
   @Test
   void otherFormatsAndEnvelopesAreNotSupported() {
-    assertThat(errorOf(KAFKA + " format=avro")).contains("0A000", "avro");
+    assertThat(errorOf(KAFKA + " format=protobuf")).contains("0A000", "protobuf");
     assertThat(errorOf(KAFKA + " envelope=debezium")).contains("0A000", "debezium");
     assertThat(errorOf(KAFKA + " envelope=upsert")).contains("22023", "PRIMARY KEY");
   }

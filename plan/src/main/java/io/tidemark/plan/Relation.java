@@ -61,6 +61,16 @@ public sealed interface Relation {
     public Source renumbered(UnaryOperator<RelationId> ids) {
       return new Source(ids.apply(id), name, columns, primaryKey, options, paused);
     }
+
+    public Source with(Map<String, String> newOptions, boolean nowPaused) {
+      return new Source(id, name, columns, primaryKey, newOptions, nowPaused);
+    }
+
+    /** Leaves out the options, some of which are secrets. */
+    @Override
+    public String toString() {
+      return "source " + name;
+    }
   }
 
   /** A table that users write. */

@@ -83,6 +83,9 @@ public sealed interface Statement {
   /** ALTER SOURCE with PAUSE or RESUME. */
   record PauseSource(String name, boolean paused) implements Ddl {}
 
+  /** ALTER SOURCE with SET. The source has all of its new options. */
+  record ReconnectSource(Relation.Source source) implements Ddl {}
+
   /** CREATE, ALTER or DROP USER. What is null stays as it is. */
   record ChangeUser(
       Verb verb,

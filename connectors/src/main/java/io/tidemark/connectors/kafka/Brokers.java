@@ -8,8 +8,8 @@ import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.RequestCompletionHandler;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.network.PlaintextChannelBuilder;
 import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -30,7 +30,7 @@ final class Brokers implements AutoCloseable {
   private final Metrics metrics = new Metrics();
   private final NetworkClient client;
 
-  Brokers(Addresses addresses) {
+  Brokers(Addresses addresses, BrokerLogin login) {
     // Every reader would log each failed connection. The monitor reports an outage once instead.
     LogContext silent =
         new LogContext() {
@@ -39,8 +39,6 @@ final class Brokers implements AutoCloseable {
             return NOPLogger.NOP_LOGGER;
           }
         };
-    PlaintextChannelBuilder channels = new PlaintextChannelBuilder(null);
-    channels.configure(Map.of());
     Selector selector =
         new Selector(
             MAX_RESPONSE_BYTES,
@@ -50,7 +48,7 @@ final class Brokers implements AutoCloseable {
             CLIENT_ID,
             Map.of(),
             /* metricsPerConnection= */ false,
-            channels,
+            login.channels(silent),
             silent);
     client =
         new NetworkClient(
@@ -87,6 +85,15 @@ final class Brokers implements AutoCloseable {
   /** Returns whether the last attempt to connect failed and no new one has begun. */
   boolean failed(Node broker) {
     return client.connectionFailed(broker);
+  }
+
+  /** Says why the broker cannot be asked. */
+  String trouble(Node broker) {
+    String address = broker.host() + ":" + broker.port();
+    AuthenticationException refusal = client.authenticationException(broker);
+    return refusal == null
+        ? "cannot reach the broker at " + address
+        : "cannot log in to the broker at " + address + ": " + refusal.getMessage();
   }
 
   /** Sends to a broker that is {@link #ready}. A later {@link #poll} always calls the handler. */

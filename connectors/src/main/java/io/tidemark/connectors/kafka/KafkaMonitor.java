@@ -115,7 +115,7 @@ final class KafkaMonitor implements SourceMonitor {
     boolean failed = brokers.failed(question.leader());
     if (!brokers.ready(question.leader())) {
       if (failed) {
-        draft = new Unreachable(TopicLink.unreachable(question.leader()));
+        draft = new Unreachable(link.brokers().trouble(question.leader()));
       }
       return failed;
     }
@@ -137,7 +137,7 @@ final class KafkaMonitor implements SourceMonitor {
   private void onAnswer(Question question, ClientResponse response) {
     unanswered--;
     if (!(response.responseBody() instanceof ListOffsetsResponse offsets)) {
-      draft = new Unreachable(TopicLink.unreachable(question.leader()));
+      draft = new Unreachable(link.brokers().trouble(question.leader()));
       return;
     }
     for (var topic : offsets.topics()) {

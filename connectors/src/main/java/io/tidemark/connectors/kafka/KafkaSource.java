@@ -4,7 +4,6 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
-import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import java.util.ArrayList;
@@ -17,10 +16,8 @@ import org.apache.kafka.common.utils.Utils;
  * A source that reads a Kafka topic.
  *
  * @param seeds the brokers to ask first, with negative ids that no real broker has
- * @param primaryKey empty unless the records are upserts
  */
-public record KafkaSource(
-    List<Node> seeds, String topic, List<Column> columns, List<Integer> primaryKey)
+public record KafkaSource(List<Node> seeds, String topic, BrokerLogin login, RecordFormat format)
     implements SourceType {
   private static final int MAX_PORT = 65_535;
 
@@ -42,26 +39,21 @@ public record KafkaSource(
     if (!topic.matches("[a-zA-Z0-9._-]{1,249}")) {
       throw options.invalid("topic", "up to 249 letters, digits, dots, dashes and underscores");
     }
-    String format = options.text("format");
-    if (!format.equals("json")) {
-      throw SqlException.unsupported("format = '" + format + "'");
-    }
-    JsonDecoder.check(columns);
-    return new KafkaSource(seeds, topic, columns, primaryKey);
+    return new KafkaSource(
+        seeds, topic, new BrokerLogin(options), new RecordFormat(columns, primaryKey, options));
   }
 
   @Override
   public SourceMonitor monitor(Surroundings surroundings) {
-    return KafkaMonitor.start(new TopicLink(this, surroundings), surroundings);
+    return format.watching(
+        KafkaMonitor.start(new TopicLink(this, surroundings), surroundings), surroundings.clock());
   }
 
   @Override
   public SourceReader reader(Surroundings surroundings, BitSet wanted) {
     return new KafkaReader(
         new TopicLink(this, surroundings),
-        primaryKey.isEmpty()
-            ? new RecordDecoder.Appending(new JsonDecoder(columns, wanted))
-            : new UpsertDecoder(columns, primaryKey),
+        format.decoder(wanted, surroundings.clock()),
         surroundings.clock());
   }
 

@@ -97,7 +97,8 @@ final class PartitionBuffer {
     RecordCursor record;
     while ((record = nextRecord(cursors)) != null
         && count < maxEvents
-        && isDue(record, horizonMillis)) {
+        && isDue(record, horizonMillis)
+        && decoder.isReadyFor(record)) {
       boolean more;
       try {
         do {
@@ -106,7 +107,10 @@ final class PartitionBuffer {
           position = record.offset + 1;
           lastMillis = record.timeMillis;
           more = advance(record);
-        } while (more && count < maxEvents && isDue(record, horizonMillis));
+        } while (more
+            && count < maxEvents
+            && isDue(record, horizonMillis)
+            && decoder.isReadyFor(record));
       } finally {
         decoder.settle(index, record, sink);
       }

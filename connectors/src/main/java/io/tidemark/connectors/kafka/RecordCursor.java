@@ -77,6 +77,10 @@ final class RecordCursor {
     return true;
   }
 
+  byte[] copyOfValue() {
+    return Arrays.copyOfRange(bytes, valueStart, valueStart + Math.max(0, valueLength));
+  }
+
   private int lengthWithin(int bound) throws UnreadableLog {
     long length = varint();
     return length < 0 ? -1 : endOf(length, bound) - at;

@@ -7,7 +7,12 @@ import io.tidemark.types.Batch;
 import java.util.function.Consumer;
 
 /** Collects records as rows. A record is added whole or not at all. */
-sealed interface RecordDecoder permits RecordDecoder.Appending, UpsertDecoder {
+interface RecordDecoder {
+  /** Returns whether the record can be added now. If not, its partition waits, and asks again. */
+  default boolean isReadyFor(RecordCursor record) {
+    return true;
+  }
+
   /** Adds or rejects the record, at the latest in the next {@link #settle}. */
   void add(int partition, RecordCursor record, SourceReader.Sink sink);
 

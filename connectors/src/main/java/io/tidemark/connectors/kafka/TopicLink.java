@@ -44,7 +44,9 @@ final class TopicLink implements AutoCloseable {
   TopicLink(KafkaSource source, SourceType.Surroundings surroundings) {
     this.source = source;
     clock = surroundings.clock();
-    brokers = new Brokers(new Addresses(task -> surroundings.blockingLoop().execute(task)));
+    brokers =
+        new Brokers(
+            new Addresses(task -> surroundings.blockingLoop().execute(task)), source.login());
     contacts = source.seeds();
     nextRefreshNanos = clock.nanos();
   }
@@ -91,7 +93,7 @@ final class TopicLink implements AutoCloseable {
   private void ask() {
     Node contact = contacts.get(contactIndex % contacts.size());
     if (brokers.failed(contact)) {
-      problem = unreachable(contact);
+      problem = brokers.trouble(contact);
     }
     if (brokers.ready(contact)) {
       asking = true;
@@ -101,7 +103,7 @@ final class TopicLink implements AutoCloseable {
           new MetadataRequest.Builder(List.of(topic()), /* allowAutoTopicCreation= */ false),
           response -> onAnswer(contact, response));
     } else if (brokers.failed(contact)) {
-      tryNextContact(unreachable(contact));
+      tryNextContact(brokers.trouble(contact));
     }
   }
 
@@ -110,7 +112,7 @@ final class TopicLink implements AutoCloseable {
     nextRefreshNanos = clock.nanos() + REFRESH_PAUSE_NANOS;
     if (!(response.responseBody() instanceof MetadataResponse metadata)
         || metadata.topicMetadata().isEmpty()) {
-      tryNextContact(unreachable(contact));
+      tryNextContact(brokers.trouble(contact));
       return;
     }
     contacts = Stream.concat(source.seeds().stream(), metadata.brokers().stream()).toList();
@@ -138,9 +140,5 @@ final class TopicLink implements AutoCloseable {
     problem = reason;
     refreshWanted = true;
     contactIndex = (contactIndex + 1) % contacts.size();
-  }
-
-  static String unreachable(Node broker) {
-    return "cannot reach the broker at " + broker.host() + ":" + broker.port();
   }
 }

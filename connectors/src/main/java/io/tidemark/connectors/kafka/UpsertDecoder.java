@@ -37,12 +37,7 @@ final class UpsertDecoder implements RecordDecoder {
   public void add(int partition, RecordCursor record, SourceReader.Sink sink) {
     String reason = add(partition, record);
     if (reason != null) {
-      int end = record.valueStart + Math.max(0, record.valueLength);
-      sink.rejected(
-          partition,
-          record.offset,
-          reason,
-          Arrays.copyOfRange(record.bytes, record.valueStart, end));
+      sink.rejected(partition, record.offset, reason, record.copyOfValue());
     }
   }
 

@@ -10,6 +10,7 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -24,7 +25,8 @@ public final class SourceWatch implements AutoCloseable {
   private final Connectors connectors;
   private final SortedMap<RelationId, Watched> watched = new TreeMap<>();
 
-  private record Watched(SourceMonitor monitor, long sinceNanos, LogEnds ends) {}
+  private record Watched(
+      Map<String, String> options, SourceMonitor monitor, long sinceNanos, LogEnds ends) {}
 
   public SourceWatch(Clock clock, Connectors connectors) {
     this.clock = clock;
@@ -42,13 +44,17 @@ public final class SourceWatch implements AutoCloseable {
   /** Watches the catalog's sources and no others, and notes where their logs end. */
   public void follow(Catalog catalog) {
     for (RelationId source : List.copyOf(watched.keySet())) {
-      if (catalog.find(source).isEmpty()) {
+      if (!(catalog.find(source).orElse(null) instanceof Relation.Source current
+          && current.options().equals(requireNonNull(watched.get(source)).options))) {
         requireNonNull(watched.remove(source)).monitor.close();
       }
     }
     for (Relation.Source source : sourcesOf(catalog)) {
       watched.computeIfAbsent(
-          source.id(), _ -> new Watched(connectors.monitor(source), clock.nanos(), new LogEnds()));
+          source.id(),
+          _ ->
+              new Watched(
+                  source.options(), connectors.monitor(source), clock.nanos(), new LogEnds()));
       if (finding(source.id()) instanceof SourceMonitor.Found found) {
         requireNonNull(watched.get(source.id())).ends.add(found);
       }

@@ -25,6 +25,7 @@ final class CatalogChanges {
       case Statement.Replace replace -> replace(catalog, replace);
       case Statement.Drop drop -> drop(catalog, drop);
       case Statement.PauseSource pause -> pause(catalog, pause);
+      case Statement.ReconnectSource(var source) -> reconnect(catalog, source);
       case Statement.ChangeUser change -> UserChanges.apply(catalog, change);
     };
   }
@@ -126,14 +127,14 @@ final class CatalogChanges {
 
   private static Catalog pause(Catalog catalog, Statement.PauseSource pause) {
     Relation.Source source = (Relation.Source) require(catalog, pause.name(), ObjectKind.SOURCE);
-    return catalog.updating(
-        new Relation.Source(
-            source.id(),
-            source.name(),
-            source.columns(),
-            source.primaryKey(),
-            source.options(),
-            pause.paused()));
+    return catalog.updating(source.with(source.options(), pause.paused()));
+  }
+
+  private static Catalog reconnect(Catalog catalog, Relation.Source changed) {
+    if (catalog.find(changed.id()).orElse(null) instanceof Relation.Source source) {
+      return catalog.updating(source.with(changed.options(), source.paused()));
+    }
+    throw changedMeanwhile(changed);
   }
 
   private static Relation require(Catalog catalog, String name, ObjectKind kind) {

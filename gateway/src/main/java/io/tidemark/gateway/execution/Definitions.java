@@ -48,7 +48,7 @@ final class Definitions {
       case Statement.Replace replace ->
           "CREATE " + Statement.ObjectKind.of(replace.versions().getFirst()).keywords();
       case Statement.Drop drop -> "DROP " + drop.kind().keywords();
-      case Statement.PauseSource _ -> "ALTER SOURCE";
+      case Statement.PauseSource _, Statement.ReconnectSource _ -> "ALTER SOURCE";
       case Statement.ChangeUser user -> user.verb() + " ROLE";
     };
   }

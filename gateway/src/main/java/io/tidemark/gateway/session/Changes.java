@@ -58,8 +58,13 @@ public final class Changes {
   public CompletableFuture<?> apply(Statement.Ddl ddl) {
     CompletableFuture<Boolean> stop = new CompletableFuture<>();
     cancel = stop;
-    if (ddl instanceof Statement.Create create
-        && create.relation() instanceof Relation.Source source) {
+    Relation defined =
+        switch (ddl) {
+          case Statement.Create create -> create.relation();
+          case Statement.ReconnectSource change -> change.source();
+          default -> null;
+        };
+    if (defined instanceof Relation.Source source) {
       return track(
           services
               .validateSource()

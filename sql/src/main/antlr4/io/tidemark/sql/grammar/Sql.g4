@@ -32,6 +32,7 @@ definition
         | kind='index' 'concurrently'?) ('if' exists='exists')?
         qualifiedName (',' qualifiedName)* (cascade='cascade' | 'restrict')?    # drop
   | 'alter' 'source' qualifiedName (pause='pause' | 'resume')                 # alterSource
+  | 'alter' 'source' qualifiedName 'set' '(' option (',' option)* ')'         # reconnectSource
   | verb=('create' | 'alter') ('user' | 'role') name 'with'? userOption*      # defineUser
   | 'drop' ('user' | 'role') ('if' exists='exists')? name                     # dropUser
   ;

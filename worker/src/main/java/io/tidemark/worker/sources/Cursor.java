@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A position in each of a lane's partitions of one source, and the reader that moves them. */
 final class Cursor implements AutoCloseable {
   private final Connectors connectors;
-  private final Relation.Source source;
+  private Relation.Source source;
   private final SortedMap<Integer, Long> positions = new TreeMap<>();
   private final SortedMap<Integer, Integer> marks = new TreeMap<>();
   private String identity = "";
@@ -63,6 +63,14 @@ final class Cursor implements AutoCloseable {
       before.keySet().stream()
           .filter(partition -> !positions.containsKey(partition))
           .forEach(reader::unassign);
+    }
+  }
+
+  /** Goes on from the same positions with other options, such as a new password. */
+  void connectAs(Relation.Source current) {
+    if (!current.options().equals(source.options())) {
+      close();
+      source = current;
     }
   }
 

@@ -46,7 +46,7 @@ final class SourceIntake implements AutoCloseable {
 
   private final Connectors connectors;
   private final Clock clock;
-  private final Relation.Source source;
+  private Relation.Source source;
   private final Cursor live;
   private final SortedMap<RelationId, Cursor> replays = new TreeMap<>();
   private final SortedSet<RelationId> joined = new TreeSet<>();
@@ -72,6 +72,9 @@ final class SourceIntake implements AutoCloseable {
     reading = feed.reading();
     horizonMillis = feed.horizonMillis();
     openedNanos = clock.nanos();
+    source = (Relation.Source) catalog.get(source.id());
+    live.connectAs(source);
+    replays.values().forEach(replay -> replay.connectAs(source));
     live.assign(feed.identity(), columns, partitions, feed.starts(), feed.marks(), rewinds);
     if (!reading) {
       live.close();

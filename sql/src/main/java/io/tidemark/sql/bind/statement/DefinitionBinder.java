@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.sql.bind.Binding;
@@ -16,17 +17,25 @@ import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.DropContext;
 import io.tidemark.sql.grammar.SqlParser.DropUserContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
+import io.tidemark.sql.grammar.SqlParser.ReconnectSourceContext;
 import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Binds CREATE, DROP and ALTER. Whether a name is free or exists is for a coordinator to say. */
 final class DefinitionBinder {
   static final RelationId UNASSIGNED = new RelationId(0);
+
+  /** Those that say how to reach a source's events, and not which they are or what they mean. */
+  private static final Pattern CONNECTION_OPTION =
+      Pattern.compile("brokers|security_protocol|(sasl|ssl)_.*|registry.*");
 
   private DefinitionBinder() {}
 
@@ -57,6 +66,7 @@ final class DefinitionBinder {
       case DropContext drop -> drop(drop);
       case AlterSourceContext alter ->
           new Statement.PauseSource(userName(alter.qualifiedName()), alter.pause != null);
+      case ReconnectSourceContext alter -> reconnect(alter, binding.catalog());
       case DefineUserContext user -> UserBinder.bind(user);
       case DropUserContext user -> UserBinder.bind(user);
       default -> throw Errors.unknownRule(definition);
@@ -75,6 +85,26 @@ final class DefinitionBinder {
         elements.primaryKey(),
         Options.of(create.withOptions()),
         false);
+  }
+
+  private static Statement reconnect(ReconnectSourceContext alter, Catalog catalog) {
+    String name = userName(alter.qualifiedName());
+    Relation found =
+        catalog
+            .find(name)
+            .orElseThrow(
+                () -> Errors.of(SqlState.UNDEFINED_TABLE, "source \"%s\" does not exist", name));
+    Statement.ObjectKind.SOURCE.require(found);
+    Relation.Source source = (Relation.Source) found;
+    Map<String, String> options = new LinkedHashMap<>(source.options());
+    Options.of(alter.option())
+        .forEach((option, value) -> {
+          if (!CONNECTION_OPTION.matcher(option).matches()) {
+            throw SqlException.unsupported("changing the option " + option + " of a source");
+          }
+          options.compute(option, (_, _) -> value.isEmpty() ? null : value);
+        });
+    return new Statement.ReconnectSource(source.with(options, source.paused()));
   }
 
   private static Relation table(CreateTableContext create) {

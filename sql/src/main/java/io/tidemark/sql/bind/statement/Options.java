@@ -6,6 +6,7 @@ import io.tidemark.sql.grammar.SqlParser.OptionContext;
 import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -15,13 +16,15 @@ final class Options {
   private final Map<String, String> values = new LinkedHashMap<>();
 
   static Map<String, String> of(@Nullable WithOptionsContext with) {
+    return of(with == null ? List.of() : with.option());
+  }
+
+  static Map<String, String> of(List<OptionContext> written) {
     Options options = new Options();
-    if (with != null) {
-      for (OptionContext option : with.option()) {
-        String name =
-            option.label().stream().map(LabelContext::getText).collect(Collectors.joining("."));
-        options.add(name, option.optionValue().getText());
-      }
+    for (OptionContext option : written) {
+      String name =
+          option.label().stream().map(LabelContext::getText).collect(Collectors.joining("."));
+      options.add(name, option.optionValue().getText());
     }
     return options.toMap();
   }

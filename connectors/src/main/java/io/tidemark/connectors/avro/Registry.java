@@ -1,0 +1,126 @@
+package io.tidemark.connectors.avro;
+
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.connectors.SourceOptions;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A schema registry with Confluent's interface. Its calls never block. */
+public final class Registry {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_ANSWER_BYTES = 4 << 20;
+  private static final int SCHEMA_NOT_FOUND = 40403;
+
+  private final String url;
+  private final Optional<String> authorization;
+  private final Optional<SSLContext> tls;
+  private @Nullable HttpClient client;
+
+  public Registry(SourceOptions options) {
+    url = options.text("registry").replaceAll("/+$", "");
+    // Not quoted, since it may hold a password.
+    if (!url.matches("https?://[\\w.-]+(:\\d{1,5})?(/[\\w./~-]*)?")
+        || URI.create(url).getHost() == null) {
+      throw SourceOptions.error(
+          "option \"registry\" must be a URL such as https://host:8081; a login goes in registry_username and registry_password");
+    }
+    authorization =
+        options
+            .optionalText("registry_username")
+            .map(user -> user + ":" + options.text("registry_password"))
+            .map(login -> "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8)));
+    tls = options.optionalText("registry_ca").map(Registry::trusting);
+  }
+
+  /** Completes with the registry's entry, or with nothing if it says that there is none. */
+  CompletableFuture<Optional<JsonNode>> schema(int id) {
+    return get("/schemas/ids/" + id + "?format=resolved")
+        .thenApply(response ->
+            response.statusCode() == HTTP_NOT_FOUND
+                    && body(response).path("error_code").asInt(0) == SCHEMA_NOT_FOUND
+                ? Optional.empty()
+                : Optional.of(body(succeeded(response))));
+  }
+
+  /** Fails if the registry cannot be asked. */
+  CompletableFuture<?> probe() {
+    return get("/schemas/types").thenApply(Registry::succeeded);
+  }
+
+  String trouble(Throwable failure) {
+    Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+    return "cannot ask the registry at %s: %s"
+        .formatted(
+            url,
+            cause.getMessage() == null ? cause.getClass().getSimpleName() : cause.getMessage());
+  }
+
+  private CompletableFuture<HttpResponse<String>> get(String path) {
+    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + path)).timeout(TIMEOUT);
+    authorization.ifPresent(value -> request.header("Authorization", value));
+    if (client == null) {
+      HttpClient.Builder builder =
+          HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
+      tls.ifPresent(builder::sslContext);
+      client = builder.build();
+    }
+    return client
+        .sendAsync(
+            request.build(),
+            HttpResponse.BodyHandlers.limiting(
+                HttpResponse.BodyHandlers.ofString(), MAX_ANSWER_BYTES))
+        .orTimeout(2 * TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  private static HttpResponse<String> succeeded(HttpResponse<String> response) {
+    if (response.statusCode() != HTTP_OK) {
+      throw new IllegalStateException("it answers with status " + response.statusCode());
+    }
+    return response;
+  }
+
+  private static JsonNode body(HttpResponse<String> response) {
+    return JsonMapper.shared().readTree(response.body());
+  }
+
+  private static SSLContext trusting(String pem) {
+    try {
+      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+      trusted.load(null, null);
+      for (Certificate certificate :
+          CertificateFactory.getInstance("X.509")
+              .generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8)))) {
+        trusted.setCertificateEntry("authority " + trusted.size(), certificate);
+      }
+      TrustManagerFactory trust =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(trusted);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException | IOException _) {
+      throw SourceOptions.error("option \"registry_ca\" must hold certificates in PEM format");
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.tidemark.connectors.avro;
+
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.runtime.Clock;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Calls a source unreachable while its registry is, since readers then wait at any new schema. */
+public final class RegistryMonitor implements SourceMonitor {
+  private static final long PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final SourceMonitor brokers;
+  private final Registry registry;
+  private final Clock clock;
+  private @Nullable CompletableFuture<?> probe;
+  private long probedNanos;
+  private volatile @Nullable String trouble;
+
+  public RegistryMonitor(SourceMonitor brokers, Registry registry, Clock clock) {
+    this.brokers = brokers;
+    this.registry = registry;
+    this.clock = clock;
+  }
+
+  @Override
+  public synchronized Finding latest() {
+    if (probe == null || (probe.isDone() && clock.nanos() - probedNanos > PAUSE_NANOS)) {
+      probedNanos = clock.nanos();
+      probe =
+          registry
+              .probe()
+              .whenComplete(
+                  (_, failure) -> trouble = failure == null ? null : registry.trouble(failure));
+    }
+    String reason = trouble;
+    return reason == null ? brokers.latest() : new Unreachable(reason);
+  }
+
+  @Override
+  public void close() {
+    brokers.close();
+  }
+}

@@ -1,0 +1,8 @@
+package io.tidemark.connectors.avro;
+
+/** Says why one record cannot be read. */
+public final class UnreadableAvro extends Exception {
+  UnreadableAvro(String reason) {
+    super(reason, null, false, false);
+  }
+}

@@ -1,0 +1,86 @@
+package io.tidemark.connectors.kafka;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.avro.AvroToJson;
+import io.tidemark.connectors.avro.Schemas;
+import io.tidemark.connectors.avro.UnreadableAvro;
+import io.tidemark.types.Batch;
+import java.util.HexFormat;
+import java.util.function.Consumer;
+
+/**
+ * Rewrites Avro records as JSON for another decoder, so that both formats follow one set of rules.
+ */
+final class AvroDecoder implements RecordDecoder {
+  private static final int SETTLE_AT_BYTES = 256 << 10;
+
+  private final Schemas schemas;
+  private final boolean avroKeys;
+  private final RecordDecoder json;
+  private final AvroToJson text = new AvroToJson();
+  private final RecordCursor rewritten = new RecordCursor();
+
+  AvroDecoder(Schemas schemas, boolean avroKeys, RecordDecoder json) {
+    this.schemas = schemas;
+    this.avroKeys = avroKeys;
+    this.json = json;
+  }
+
+  @Override
+  public boolean isReadyFor(RecordCursor record) {
+    return schemas.isSettled(record.bytes, record.valueStart, record.valueLength)
+        && (!avroKeys || schemas.isSettled(record.bytes, record.keyStart, record.keyLength));
+  }
+
+  @Override
+  public void add(int partition, RecordCursor record, SourceReader.Sink sink) {
+    String part = "the record's key: ";
+    try {
+      rewritten.keyStart = text.size();
+      rewritten.keyLength = rewrite(avroKeys, record.bytes, record.keyStart, record.keyLength);
+      part = "";
+      rewritten.valueStart = text.size();
+      rewritten.valueLength = rewrite(true, record.bytes, record.valueStart, record.valueLength);
+    } catch (UnreadableAvro e) {
+      settle(partition, record, sink);
+      String hex = "\\x" + HexFormat.of().formatHex(record.copyOfValue());
+      sink.rejected(partition, record.offset, part + e.getMessage(), hex.getBytes(US_ASCII));
+      return;
+    }
+    rewritten.bytes = text.bytes();
+    rewritten.offset = record.offset;
+    rewritten.timeMillis = record.timeMillis;
+    json.add(partition, rewritten, sink);
+    if (text.size() > SETTLE_AT_BYTES) {
+      settle(partition, record, sink);
+    }
+  }
+
+  @Override
+  public void settle(int partition, RecordCursor record, SourceReader.Sink sink) {
+    json.settle(partition, rewritten, sink);
+    text.clear();
+  }
+
+  @Override
+  public void flush(Consumer<Batch> receiver) {
+    json.flush(receiver);
+  }
+
+  /** Returns the new length, which stays negative for a part that the record lacks. */
+  private int rewrite(boolean avro, byte[] bytes, int start, int length) throws UnreadableAvro {
+    if (length < 0) {
+      return length;
+    }
+    int before = text.size();
+    if (avro) {
+      text.add(
+          schemas.of(bytes, start, length), bytes, start + Schemas.HEADER_BYTES, start + length);
+    } else {
+      text.addAsItIs(bytes, start, length);
+    }
+    return text.size() - before;
+  }
+}

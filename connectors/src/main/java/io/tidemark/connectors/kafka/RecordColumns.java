@@ -1,0 +1,180 @@
+package io.tidemark.connectors.kafka;
+
+import io.tidemark.connectors.SourceOptions;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Column;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import io.tidemark.types.text.TypeNames;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds, to the rows of another decoder, the columns that hold a record's key and its place in the
+ * log.
+ */
+final class RecordColumns implements RecordDecoder {
+  /** What a column may hold. Each is named by an option, such as {@code offset_column}. */
+  enum Part {
+    KEY(null),
+    PARTITION(SqlType.INTEGER),
+    OFFSET(SqlType.BIGINT);
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    private final @Nullable SqlType type;
+
+    Part(@Nullable SqlType type) {
+      this.type = type;
+    }
+  }
+
+  private final Map<Integer, Part> parts;
+  private final @Nullable Column keyColumn;
+  private final RecordDecoder fields;
+  private final Vector keys;
+  private final LongVector partitions = new LongVector();
+  private final LongVector offsets = new LongVector();
+
+  /**
+   * Of the records since the last flush. The other decoder may reject one long after it took it.
+   */
+  private final BitSet rejected = new BitSet();
+
+  RecordColumns(List<Column> columns, Map<Integer, Part> parts, RecordDecoder fields) {
+    this.parts = parts;
+    this.fields = fields;
+    keyColumn =
+        parts.keySet().stream()
+            .filter(column -> parts.get(column) == Part.KEY)
+            .map(columns::get)
+            .findAny()
+            .orElse(null);
+    keys = Vector.of(keyColumn == null ? SqlType.BYTEA : keyColumn.type());
+  }
+
+  /** Returns what the options put into which column, in the columns' order. */
+  static Map<Integer, Part> parts(
+      List<Column> columns, List<Integer> primaryKey, SourceOptions options) {
+    Map<Integer, Part> parts = new TreeMap<>();
+    List<String> names = columns.stream().map(Column::name).toList();
+    for (Part part : Part.values()) {
+      String option = part.name().toLowerCase(Locale.ROOT) + "_column";
+      options
+          .optionalText(option)
+          .map(names::indexOf)
+          .ifPresent(column -> {
+            if (column < 0 || primaryKey.contains(column) || parts.put(column, part) != null) {
+              throw options.invalid(option, "a column of its own, outside the primary key");
+            }
+            if (part.type != null
+                && !List.of(part.type, SqlType.BIGINT).contains(columns.get(column).type())) {
+              throw options.invalid(option, "a column of type " + TypeNames.of(part.type));
+            }
+          });
+    }
+    return parts;
+  }
+
+  @Override
+  public boolean isReadyFor(RecordCursor record) {
+    return fields.isReadyFor(record);
+  }
+
+  @Override
+  public void add(int partition, RecordCursor record, SourceReader.Sink sink) {
+    if (keyColumn != null) {
+      try {
+        addKey(keyColumn.type(), record);
+      } catch (SqlException e) {
+        settle(partition, record, sink);
+        sink.rejected(
+            partition, record.offset, "the record's key: " + e.getMessage(), record.copyOfValue());
+        return;
+      }
+    }
+    partitions.add(partition);
+    offsets.add(record.offset);
+    fields.add(partition, record, new Noting(sink));
+  }
+
+  @Override
+  public void settle(int partition, RecordCursor record, SourceReader.Sink sink) {
+    fields.settle(partition, record, new Noting(sink));
+  }
+
+  @Override
+  public void flush(Consumer<Batch> receiver) {
+    try {
+      fields.flush(rows -> receiver.accept(withParts(rows)));
+    } finally {
+      List.of(keys, partitions, offsets).forEach(Vector::clear);
+      rejected.clear();
+    }
+  }
+
+  private void addKey(SqlType type, RecordCursor record) {
+    if (record.keyLength < 0) {
+      keys.addNull();
+    } else if (type.equals(SqlType.BYTEA)) {
+      ((BytesVector) keys).add(record.bytes, record.keyStart, record.keyLength);
+    } else {
+      TextFormat.parse(type, record.bytes, record.keyStart, record.keyLength, keys);
+    }
+  }
+
+  private Batch withParts(Batch rows) {
+    int[] kept = IntStream.range(0, offsets.size).filter(record -> !rejected.get(record)).toArray();
+    List<Vector> all = new ArrayList<>(Arrays.asList(rows.columns()));
+    parts.forEach((column, part) -> {
+      Vector values =
+          part == Part.KEY && keyColumn != null ? Vector.of(keyColumn.type()) : new LongVector();
+      values.gather(
+          switch (part) {
+            case KEY -> keys;
+            case PARTITION -> partitions;
+            case OFFSET -> offsets;
+          },
+          kept,
+          kept.length);
+      all.add(column, values);
+    });
+    return new Batch(all.toArray(Vector[]::new), rows.size());
+  }
+
+  /** Notes which records the other decoder rejects. */
+  private final class Noting implements SourceReader.Sink {
+    private final SourceReader.Sink sink;
+
+    Noting(SourceReader.Sink sink) {
+      this.sink = sink;
+    }
+
+    @Override
+    public void events(Batch rows) {
+      sink.events(rows);
+    }
+
+    @Override
+    public void rejected(int partition, long offset, String reason, byte[] payload) {
+      int record = offsets.size - 1;
+      while (offsets.values[record] != offset || partitions.values[record] != partition) {
+        record--;
+      }
+      rejected.set(record);
+      sink.rejected(partition, offset, reason, payload);
+    }
+  }
+}
