@@ -109,7 +109,7 @@ public final class SystemRelations {
 
   public static final Relation.Virtual RELATIONS =
       new Relation.Virtual(
-          new RelationId(40),
+          new RelationId(43),
           "tidemark.relations",
           List.of(
               new Column("name", SqlType.TEXT),

@@ -140,6 +140,12 @@ class DriversTest {
   }
 
   @Test
+  void noTwoRelationsShareAnId() {
+    assertThat(psql("SELECT array_agg(relname) FROM pg_class GROUP BY oid HAVING count(*) > 1"))
+        .endsWith("(0 rows)\n");
+  }
+
+  @Test
   void jdbcMetadataIsAsForPostgres() throws SQLException {
     assertThat(metadata(cluster.jdbcUrl(0))).isEqualTo(metadata(postgres.jdbcUrl()));
   }
@@ -156,8 +162,11 @@ class DriversTest {
     config.setSchema("public");
     try (HikariDataSource pool = new HikariDataSource(config)) {
       assertThat(namesOneByOne(pool)).containsExactly("desk", "lamp");
-      cluster.kill(2);
-      assertThatThrownBy(() -> namesOneByOne(pool)).isInstanceOf(SQLException.class);
+      // The pool would test and replace an idle connection by itself, so this one is in use.
+      try (Connection doomed = pool.getConnection()) {
+        cluster.kill(2);
+        assertThatThrownBy(doomed::getSchema).isInstanceOf(SQLException.class);
+      }
       assertThat(namesOneByOne(pool)).containsExactly("desk", "lamp");
     } finally {
       cluster.restart();
