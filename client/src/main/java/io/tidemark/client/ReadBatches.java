@@ -1,6 +1,5 @@
 package io.tidemark.client;
 
-import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
 import io.tidemark.runtime.Channel;
@@ -16,13 +15,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the point reads that one thread makes in a row as one message for each worker. A batch is
- * tried once. Whatever it leaves unanswered, for any reason, goes to the {@link ReadRouter}. Safe
- * from any thread.
+ * Sends the point reads that one thread makes in a row as one message for each worker. Those that a
+ * worker declines go to the {@link ReadRouter}. Those that it is slow with go to other copies as
+ * well, again in batches and ever more rarely, so that slow workers do not get more work. Safe from
+ * any thread.
  */
 final class ReadBatches {
   private static final int MAX_READS = 256;
@@ -36,25 +37,94 @@ final class ReadBatches {
   private final PressureGauge gauge;
   private final ReadRouter router;
   private final AtomicLong ids;
-
-  @SuppressWarnings(
-      "ThreadLocalUsage") // It is empty between calls, and one process may simulate many nodes.
-  private final ThreadLocal<@Nullable Map<NodeId, Batch>> gathering = new ThreadLocal<>();
-
   private final Map<Long, Batch> pending = new ConcurrentHashMap<>();
 
-  /** Workers that have let a batch wait, and when that was noticed. */
+  @SuppressWarnings(
+      "ThreadLocalUsage") // It is empty between calls, and a process may be many nodes.
+  private final ThreadLocal<@Nullable Gathering> gathering = new ThreadLocal<>();
+
+  /** Workers that have let a batch wait, and when that was last noticed. */
   private final Map<NodeId, Long> shunned = new ConcurrentHashMap<>();
+
+  /** Batches that are being filled, with reads that were first asked for at one moment. */
+  private final class Gathering {
+    final long sinceNanos;
+    final Map<NodeId, Batch> open = new LinkedHashMap<>();
+
+    Gathering(long sinceNanos) {
+      this.sinceNanos = sinceNanos;
+    }
+
+    void add(Stamp stamp, int shard, byte[] request, CompletableFuture<byte[]> result) {
+      NodeId worker = choose(feed.placement().shards().get(shard).inSync());
+      if (worker == null) {
+        router.takeOver(stamp, shard, request, result);
+        return;
+      }
+      Batch batch = open.get(worker);
+      if (batch == null
+          || batch.results.size() == MAX_READS
+          || !batch.reads.stamp().equals(stamp)) {
+        if (batch != null) {
+          batch.send();
+        }
+        batch = new Batch(worker, stamp, sinceNanos);
+        open.put(worker, batch);
+      }
+      batch.reads.shards().add(shard);
+      batch.reads.requests().add(request);
+      batch.results.add(result);
+    }
+
+    void send() {
+      open.values().forEach(Batch::send);
+    }
+
+    /**
+     * A message costs many times what a read does, so a worker that gets one anyway comes first.
+     * This node is never chosen: its copy has just failed to answer in place.
+     */
+    private @Nullable NodeId choose(List<NodeId> copies) {
+      Batch smallest = null;
+      for (NodeId copy : copies) {
+        Batch batch = shunned.containsKey(copy) ? null : open.get(copy);
+        if (batch != null && (smallest == null || batch.results.size() < smallest.results.size())) {
+          smallest = batch;
+        }
+      }
+      if (smallest != null) {
+        return smallest.worker;
+      }
+      NodeId fallback = null;
+      long first = ids.get();
+      for (int i = 0; i < copies.size(); i++) {
+        NodeId copy = copies.get(Math.floorMod(first + i, copies.size()));
+        if (!copy.equals(network.self()) && !network.isUnreachable(copy, Channel.REQUEST)) {
+          if (!shunned.containsKey(copy)) {
+            return copy;
+          }
+          fallback = fallback == null ? copy : fallback;
+        }
+      }
+      // A copy here is better than a slow one elsewhere.
+      return copies.contains(network.self()) ? null : fallback;
+    }
+  }
 
   private final class Batch {
     final NodeId worker;
     final ShardRequest.Reads reads;
     final Snapshot.Hold hold;
     final List<CompletableFuture<byte[]>> results = new ArrayList<>();
-    final long startedNanos = clock.nanos();
+    final long sinceNanos;
+    private long overdueNanos;
 
-    Batch(NodeId worker, Stamp stamp) {
+    /** Whether its reads have been passed on, so that its answer is only a bonus. */
+    private final AtomicBoolean passedOn = new AtomicBoolean();
+
+    Batch(NodeId worker, Stamp stamp, long sinceNanos) {
       this.worker = worker;
+      this.sinceNanos = sinceNanos;
       reads =
           new ShardRequest.Reads(
               ids.incrementAndGet(), stamp, new ArrayList<>(), new ArrayList<>());
@@ -62,23 +132,49 @@ final class ReadBatches {
     }
 
     void send() {
+      long now = clock.nanos();
+      overdueNanos = now + Math.max(PATIENCE_NANOS, (now - sinceNanos) / 2);
       pending.put(reads.id(), this);
       network.send(worker, Channel.REQUEST, reads);
     }
 
-    void finish(List<byte[]> answers, @Nullable NodeId silent) {
-      try (hold) {
-        for (int i = 0; i < results.size(); i++) {
-          CompletableFuture<byte[]> result = results.get(i);
-          if (i < answers.size() && answers.get(i).length > 0) {
-            result.complete(answers.get(i));
-          } else {
-            router.retry(
-                reads.stamp(), reads.shards().get(i), reads.requests().get(i), silent, result);
+    void finish(List<byte[]> answers) {
+      for (int i = 0; i < answers.size(); i++) {
+        if (answers.get(i).length > 0) {
+          results.get(i).complete(answers.get(i));
+        }
+      }
+      passOn(router::takeOver);
+    }
+
+    void tick(long now) {
+      if (now - sinceNanos > ReadRouter.POINT_DEADLINE_NANOS) {
+        pending.remove(reads.id());
+        passOn((_, shard, _, result) -> result.completeExceptionally(ReadRouter.unanswered(shard)));
+      } else if (now - overdueNanos > 0 && !passedOn.get()) {
+        shunned.put(worker, now);
+        Gathering again = new Gathering(sinceNanos);
+        passOn(again::add);
+        again.send();
+      }
+    }
+
+    private void passOn(Taker taker) {
+      if (passedOn.compareAndSet(false, true)) {
+        try (hold) {
+          for (int i = 0; i < results.size(); i++) {
+            if (!results.get(i).isDone()) {
+              taker.take(
+                  reads.stamp(), reads.shards().get(i), reads.requests().get(i), results.get(i));
+            }
           }
         }
       }
     }
+  }
+
+  private interface Taker {
+    void take(Stamp stamp, int shard, byte[] request, CompletableFuture<byte[]> result);
   }
 
   ReadBatches(
@@ -94,30 +190,23 @@ final class ReadBatches {
 
   /** Works as {@link Cluster#gatheringReads} does. */
   void gather(Runnable work) {
-    Map<NodeId, Batch> open = new LinkedHashMap<>();
-    gathering.set(open);
+    Gathering batches = new Gathering(clock.nanos());
+    gathering.set(batches);
     try {
       work.run();
     } finally {
       gathering.set(null);
-      open.values().forEach(Batch::send);
+      batches.send();
     }
   }
 
   CompletableFuture<byte[]> read(Stamp stamp, int shard, byte[] request) {
-    Map<NodeId, Batch> open = gathering.get();
-    Batch batch = open == null ? null : choose(open, stamp, feed.placement().shards().get(shard));
-    if (open == null || batch == null) {
+    Gathering batches = gathering.get();
+    if (batches == null) {
       return router.read(stamp, shard, request, false);
     }
     CompletableFuture<byte[]> result = new CompletableFuture<>();
-    batch.reads.shards().add(shard);
-    batch.reads.requests().add(request);
-    batch.results.add(result);
-    if (batch.results.size() == MAX_READS) {
-      open.remove(batch.worker);
-      batch.send();
-    }
+    batches.add(stamp, shard, request, result);
     return result;
   }
 
@@ -127,50 +216,13 @@ final class ReadBatches {
     }
     Batch batch = pending.remove(response.id());
     if (batch != null) {
-      batch.finish(response.answers(), null);
+      batch.finish(response.answers());
     }
   }
 
   void tick() {
     long now = clock.nanos();
     shunned.values().removeIf(sinceNanos -> now - sinceNanos > SHUN_NANOS);
-    for (Batch batch : List.copyOf(pending.values())) {
-      if (now - batch.startedNanos > PATIENCE_NANOS && pending.remove(batch.reads.id(), batch)) {
-        shunned.put(batch.worker, now);
-        batch.finish(List.of(), batch.worker);
-      }
-    }
-  }
-
-  /**
-   * A message costs many times what a read does, so a worker that gets one anyway comes first. This
-   * node is never chosen: its copy has just failed to answer in place.
-   */
-  private @Nullable Batch choose(Map<NodeId, Batch> open, Stamp stamp, ShardPlacement shard) {
-    List<NodeId> copies = shard.inSync();
-    Batch smallest = null;
-    for (NodeId copy : copies) {
-      Batch batch = open.get(copy);
-      if (batch != null
-          && batch.reads.stamp().equals(stamp)
-          && (smallest == null || batch.results.size() < smallest.results.size())) {
-        smallest = batch;
-      }
-    }
-    long first = ids.get();
-    for (int i = 0; smallest == null && i < copies.size(); i++) {
-      NodeId copy = copies.get(Math.floorMod(first + i, copies.size()));
-      if (!open.containsKey(copy) && isWorthAsking(copy)) {
-        smallest = new Batch(copy, stamp);
-        open.put(copy, smallest);
-      }
-    }
-    return smallest;
-  }
-
-  private boolean isWorthAsking(NodeId worker) {
-    return !worker.equals(network.self())
-        && !shunned.containsKey(worker)
-        && !network.isUnreachable(worker, Channel.REQUEST);
+    List.copyOf(pending.values()).forEach(batch -> batch.tick(now));
   }
 }

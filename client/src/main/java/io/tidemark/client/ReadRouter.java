@@ -21,7 +21,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gets a read answered by some copy of its shard. Copies answer at exactly the epoch or not at all,
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadRouter {
   private static final long POINT_PATIENCE_NANOS = Duration.ofMillis(150).toNanos();
   private static final long BULK_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long POINT_DEADLINE_NANOS = Duration.ofSeconds(5).toNanos();
+  static final long POINT_DEADLINE_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long BULK_DEADLINE_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** How long to wait once every copy has said that it cannot answer. */
@@ -48,17 +47,13 @@ final class ReadRouter {
   private static final class Pending {
     final ShardRequest.Read read;
     final long startedNanos;
-    final @Nullable NodeId silent;
+
     final CompletableFuture<byte[]> result;
     final AtomicInteger attempts = new AtomicInteger();
     volatile long retryNanos;
 
-    Pending(
-        ShardRequest.Read read,
-        long startedNanos,
-        @Nullable NodeId silent,
-        CompletableFuture<byte[]> result) {
-      this.silent = silent;
+    Pending(ShardRequest.Read read, long startedNanos, CompletableFuture<byte[]> result) {
+
       this.result = result;
       this.read = read;
       this.startedNanos = startedNanos;
@@ -78,22 +73,18 @@ final class ReadRouter {
 
   CompletableFuture<byte[]> read(Stamp stamp, int shard, byte[] request, boolean bulk) {
     Supplier<CompletableFuture<byte[]>> read =
-        () -> start(stamp, shard, request, bulk, null, new CompletableFuture<>());
+        () -> start(stamp, shard, request, bulk, new CompletableFuture<>());
     return holding(stamp, bulk ? () -> scans.add(read) : read);
   }
 
-  /**
-   * Takes over a point read that its batch has left unanswered.
-   *
-   * @param silent a worker to try last
-   */
-  void retry(
-      Stamp stamp,
-      int shard,
-      byte[] request,
-      @Nullable NodeId silent,
-      CompletableFuture<byte[]> result) {
-    var _ = holding(stamp, () -> start(stamp, shard, request, false, silent, result));
+  static SqlException unanswered(int shard) {
+    return new SqlException(
+        SqlState.CANNOT_CONNECT_NOW, "no copy of shard %d answers".formatted(shard));
+  }
+
+  /** Gets a point read answered that a batch could not. */
+  void takeOver(Stamp stamp, int shard, byte[] request, CompletableFuture<byte[]> result) {
+    var _ = holding(stamp, () -> start(stamp, shard, request, false, result));
   }
 
   /** Another copy may be asked long after the epoch would otherwise have been given up. */
@@ -105,18 +96,12 @@ final class ReadRouter {
   }
 
   private CompletableFuture<byte[]> start(
-      Stamp stamp,
-      int shard,
-      byte[] request,
-      boolean bulk,
-      @Nullable NodeId silent,
-      CompletableFuture<byte[]> result) {
+      Stamp stamp, int shard, byte[] request, boolean bulk, CompletableFuture<byte[]> result) {
     boolean behind = bulk && gauge.pressure() != Pressure.NONE;
     Pending read =
         new Pending(
             new ShardRequest.Read(ids.incrementAndGet(), stamp, shard, bulk, behind, request),
             clock.nanos(),
-            silent,
             result);
     pending.put(read.read.id(), read);
     askNext(read);
@@ -157,11 +142,7 @@ final class ReadRouter {
     for (Pending read : pending.values()) {
       if (now - read.startedNanos
           > (read.read.bulk() ? BULK_DEADLINE_NANOS : POINT_DEADLINE_NANOS)) {
-        fail(
-            read,
-            new SqlException(
-                SqlState.CANNOT_CONNECT_NOW,
-                "no copy of shard %d answers".formatted(read.read.shard())));
+        fail(read, unanswered(read.read.shard()));
       } else if (now - read.retryNanos > 0) {
         askNext(read);
       }
@@ -175,8 +156,10 @@ final class ReadRouter {
 
   private void askNext(Pending read) {
     List<NodeId> copies = copies(read);
-    read.retryNanos =
-        clock.nanos() + (read.read.bulk() ? BULK_PATIENCE_NANOS : POINT_PATIENCE_NANOS);
+    long now = clock.nanos();
+    // Ever more rarely, since asking again adds to the load that may be the cause.
+    long pointPatienceNanos = Math.max(POINT_PATIENCE_NANOS, (now - read.startedNanos) / 2);
+    read.retryNanos = now + (read.read.bulk() ? BULK_PATIENCE_NANOS : pointPatienceNanos);
     network.send(
         copies.get(read.attempts.getAndIncrement() % copies.size()), Channel.REQUEST, read.read);
   }
@@ -189,9 +172,7 @@ final class ReadRouter {
     int local = read.read.bulk() ? -1 : inSync.indexOf(network.self());
     Collections.rotate(
         inSync, local >= 0 ? -local : -inSync.indexOf(shard.leader()) - (read.read.bulk() ? 0 : 1));
-    if (read.silent != null && copies.remove(read.silent)) {
-      copies.add(read.silent);
-    }
+
     return copies;
   }
 }

@@ -97,11 +97,8 @@ final class Clients {
   CompletableFuture<Void> readAll(Session session, Snapshot snapshot, Referee.Floor floor) {
     Snapshot.Hold hold = snapshot.hold();
     SortedMap<String, CompletableFuture<List<String>>> reads = new TreeMap<>();
-    session
-        .cluster()
-        .gatheringReads(() ->
-            bank.queries(snapshot.catalog())
-                .forEach(query -> reads.put(query, session.query(query, snapshot))));
+    bank.queries(snapshot.catalog())
+        .forEach(query -> reads.put(query, session.query(query, snapshot)));
     return CompletableFuture.allOf(reads.values().toArray(CompletableFuture<?>[]::new))
         .whenComplete((_, _) -> hold.close())
         .thenRun(() ->

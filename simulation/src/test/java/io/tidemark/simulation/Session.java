@@ -33,6 +33,7 @@ final class Session {
 
   private final Cluster cluster;
   private final Loop loop;
+  private final List<Runnable> starting = new ArrayList<>();
   private final Map<List<Object>, Prepared> prepared = new HashMap<>();
 
   private record Prepared(PreparedQuery query, List<Column> columns) {}
@@ -100,9 +101,17 @@ final class Session {
                   PreparedQuery.prepare(query, snapshot.catalog()), query.columns());
             });
     CompletableFuture<List<String>> result = new CompletableFuture<>();
-    loop.execute(
+    starting.add(
         () -> pull(plan.query.open(context(snapshot)), plan.columns, new ArrayList<>(), result));
+    loop.execute(this::startQueries);
     return result;
+  }
+
+  /** Queries that wait together start together, as in a gateway's round. */
+  private void startQueries() {
+    List<Runnable> round = List.copyOf(starting);
+    starting.clear();
+    cluster.gatheringReads(() -> round.forEach(Runnable::run));
   }
 
   private void pull(
