@@ -196,18 +196,16 @@ final class Tables {
   /** Replaces a table's rows with a packed copy of some. Readers pause only for the swap. */
   void keepRows(Table table, LongPredicate isKept) {
     RowMap old = table.rows;
-    LongStream.Builder kept = LongStream.builder();
+    // Counting first spares a list of the rows, which for one large table could fill the heap.
+    int[] count = {0};
+    old.forEach(row -> count[0] += isKept.test(row) ? 1 : 0);
+    RowMap packed = new RowMap(memory, table.id, count[0]);
+    Key key = packed.newKey();
     old.forEach(row -> {
       if (isKept.test(row)) {
-        kept.add(row);
+        Row.copy(row, packed.add(packed.seek(key.setFrom(row)), key, Row.bytes(row)));
       }
     });
-    long[] rows = kept.build().toArray();
-    RowMap packed = new RowMap(memory, table.id, rows.length);
-    Key key = packed.newKey();
-    for (long row : rows) {
-      Row.copy(row, packed.add(packed.seek(key.setFrom(row)), key, Row.bytes(row)));
-    }
     excludingReaders(() -> table.rows = packed);
     old.free();
   }
