@@ -82,3 +82,20 @@ The allowance first aimed right at the limits: 1.96 times the live data in simul
 small tables then reached 2.20 and 3.13. My guess is the seconds by which the horizon and the compactor trail, so the allowance now
 leaves room for them. In simulated time that gives 1.85 and 2.69, for 40.4 bytes written a row instead of 38.3. The cluster's run
 takes 20 minutes and was not repeated.
+
+## Reads of one batch overlap
+
+A leader fetched a batch's cold rows one `pread` after another. No benchmark showed it, because the files were always in the
+kernel's cache. It now first names all the batch's blocks with `posix_fadvise`, but only within 20 ms of a small read that took over
+50 µs. Threads for reading were the other way. I did not build them: they would cost a wake-up for each batch also when the files are cached.
+
+`LargeStateBenchmark FOLDER 30 300 2` on two CPUs, alternately, in million rows a second:
+
+| | One after another | Overlapped (fd72230) |
+| --- | --- | --- |
+| Uniform updates, files dropped from the cache | 0.06, 0.05, 0.05 | 0.25, 0.22, 0.21 |
+| Uniform updates, files cached | 0.56, 0.53, 0.54 | 0.54, 0.49, 0.52 |
+| Skewed updates, files cached | 0.49, 0.50, 0.54 | 0.53, 0.47, 0.49 |
+| Inserts | 1.40, 1.48, 1.48 | 1.50, 1.37, 1.48 |
+
+With cached files it may lose up to 5%. On a busy machine a preempted read looks like a slow one.

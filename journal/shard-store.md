@@ -56,6 +56,36 @@ variants, run at the same time for 30 epochs at load 41, so it compares only wit
   variable-length fields do not line up. Plain values take 27.8, and less CPU.
 - Not tried: letting `put` reuse the probes of the `get` before it.
 
+## A second pass over the write path
+
+Storage was 33% of the main job's CPU: replicas' apply 12, compaction 6, the leader's put 5 and its get 3.5. About a third of that waited
+for memory, and the rest was flat. The variants ran at the same time on two CPUs, in two batches, with 60 epochs each.
+
+| ns for each row | Get | Put | Replica | Log and compaction | Scan |
+| --- | --- | --- | --- | --- | --- |
+| Before | 48 | 62 | 86 | 52 | 26 |
+| Less work for each row, prefetching only the average row's length | 60 | 48 | 71 | 54 | 27 |
+| The same, with addresses masked so that the compiler drops its bounds checks | 62 | 47 | 74 | 56 | 30 |
+| Less work, prefetching 56 bytes as before | 47 | 46 | 70 | 49 | 18 |
+| The same with `Unsafe` through method handles (chosen, ee5552e) | 40 | 43 | 60 | 45 | 19 |
+
+"Less work" is four things. A put takes the row addresses that the get before it found. They check themselves, since a freed cell
+holds no key, so the dataflow needed no read-modify-write call. A row that keeps its size never looks at its slot. A delta lists a
+run's keys before its changes, which spares replicas a pass over the patches. A scan finds the rows with newer versions without a branch.
+
+- **Prefetching is touchy.** Computing the slot's address inside the loading loop cost a get 8 ns more. Leaving out the slot's second
+  cache line cost 12 more, and rows cut to their average length 13, because a value is copied with a fixed 32 bytes. Any miss outside a
+  tight loop is paid in full.
+- Masked addresses gained 17% in a loop of loads alone, and nothing in the store.
+- `sun.misc.Unsafe` is due for removal. It is four method handles in `Native`, and the row above them is the price of going back.
+
+I did not build rows inside the hash table, which would save one of the two misses. With 64-byte slots a row would take about 107
+bytes instead of 67. Nor did I sort the rows' memory by hash, which would make scans sequential: rows now lie in the order in which
+their keys first came, so the hot ones share pages.
+
+An ordered table's leaves hung under one sorted array, and each new leaf shifted it. That was 18% of the CPU once one shard's table had
+4 million keys. They now hang in groups of up to 512.
+
 ## Disk: twice the live data means writing everything twice
 
 With files held to twice the live data, the log gets a little less room than the segments take, so each byte logged brings 1.4
@@ -67,4 +97,5 @@ The test of that limit first measured 2.7 times. Checkpoints of copies whose hor
 nothing, and segments that were still empty made the log's allowance too large. Another test showed that a few surviving rows
 could hold a large slab, depending on what addresses `malloc` returned. The allocator now prefers the oldest slab.
 
-State larger than memory is in [eviction.md](eviction.md).
+State larger than memory is in [eviction.md](eviction.md), long pins in [archives.md](archives.md), and shared compaction in
+[who-compacts.md](who-compacts.md).
