@@ -284,3 +284,10 @@ select count(*) from (select a, b from t except all select a, b from v) x
 select (select count(*) from (select b from t where t.a = v.a intersect all select b % 2 from u) x) from v order by a
 select from t intersect all select from u
 select from t except all select from u
+select to_char(timestamp '2020-12-27 00:04:05.006007' + g * interval '9 days 7 hours', 'YYYY-MM-DD"T"HH24:MI:SS.US yy IYYY IW ID WW DDD D Q ms HH12 am AM Month|FMMonth mon MON Day|dy FMDD FMHH FMMS FMYYYY T Z é') from generate_series(0, 60) g
+select to_char(at, 'YYYYMMDD'), to_char(at::date, 'FMDay, DD Mon'), to_char(at, ''), to_char(timestamp '0044-03-15 BC', 'YYYY YY IYYY') from item
+select x at time zone 'Europe/Berlin', x::timestamp at time zone 'america/new_york', timezone('Asia/Kolkata', x) from (select d + g * interval '30 minutes' x from generate_series(0, 16) g, (values (timestamptz '2026-03-08'), ('2026-03-29'), ('2026-10-25'), ('2026-11-01')) s (d)) y
+select at at time zone 'Mars/Olympus' from item
+select age(x, timestamp '2024-01-31 12:00'), age(timestamp '2023-03-30 01:02:03.5', x) from (select timestamp '2023-01-01' + g * interval '13 days 5 hours' x from generate_series(0, 60) g) y
+select regexp_replace(x, '[0-9]+', '<\&>'), regexp_replace(x, 'a|ab', '-', 'gi'), regexp_replace(x, '(\w)(\d)?', '\2\1\\\7\q', 'g'), regexp_replace(x, 'b*', '.', 'g'), regexp_replace(x, '^\s+|\s+$', '', 'g') from (values ('ab12 Abb3'), (''), (' x ')) s (x)
+select split_part(x, y, g), btrim(x, y), strpos(x, y), replace(x, y, 'é'), left(x, g), right(x, g), substr(x, g, 3), length(x), upper(x), x like '%' || y || '_%', concat_ws(y, x, null, g) from (values ('ééa,é,,`z{ long enough é,'), ('')) s (x), (values (','), ('é'), (''), ('é,')) t (y), generate_series(-6, 6) g where g <> 0

@@ -1,5 +1,6 @@
 package io.tidemark.types;
 
+import java.time.LocalDateTime;
 import java.time.LocalDate;
 
 /** The units and ranges of dates and timestamps. */
@@ -33,6 +34,10 @@ public final class Timestamps {
       throw outOfRange("timestamp");
     }
     return day * MICROS_PER_DAY + micros;
+  }
+
+  public static LocalDateTime toDateTime(long timestamp) {
+    return LocalDate.ofEpochDay(dayOf(timestamp)).atStartOfDay().plusNanos(microsOfDay(timestamp) * 1000);
   }
 
   public static long dayOf(long timestamp) {

@@ -122,6 +122,11 @@ final class ViewCompiler {
   /** Stores the rows in the shards where they already are, if their columns tell which. */
   private ViewGraph storedApart(List<Edge> rows) {
     Input input = leftInPlace(rows);
+    List<Integer> uniqueKey = input.traits().uniqueKey();
+    if (input.placement().equals(Placement.singleton()) && uniqueKey != null) {
+      // No column picks the shard, so a look-up by the key would otherwise be a scan.
+      return stored(new Input(rows, input.placement(), SortKey.ascending(uniqueKey)));
+    }
     if (input.traits().retractable() || !(input.placement() instanceof Placement.Scattered)) {
       return stored(input);
     }

@@ -95,10 +95,14 @@ final class TextFunctions {
     }
   }
 
-  private static String repeat(String text, long times) {
-    if (text.length() * times > MAX_LENGTH) {
+  static void checkLength(long characters) {
+    if (characters > MAX_LENGTH) {
       throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "requested length too large");
     }
+  }
+
+  private static String repeat(String text, long times) {
+    checkLength(text.length() * times);
     return text.repeat((int) Math.max(times, 0));
   }
 

@@ -1,5 +1,8 @@
 package io.tidemark.expression.function;
 
+import java.time.Instant;
+import java.time.ZoneId;
+import io.tidemark.types.text.Zones;
 import static io.tidemark.types.SqlType.DATE;
 import static io.tidemark.types.SqlType.DOUBLE;
 import static io.tidemark.types.SqlType.INTEGER;
@@ -30,17 +33,56 @@ final class TimeFunctions {
         List.of(INTEGER, INTEGER, INTEGER),
         DATE,
         a -> date((int) a.integer(0), (int) a.integer(1), (int) a.integer(2)));
+    registry.add("timezone", List.of(SqlType.TEXT, TIMESTAMPTZ), TIMESTAMP, Arguments.longKernel(a -> toLocal(zone(a.text(0)), a.integer(1))));
+    registry.add("timezone", List.of(SqlType.TEXT, TIMESTAMP), TIMESTAMPTZ, Arguments.longKernel(a -> fromLocal(zone(a.text(0)), a.integer(1))));
     registry.add("to_timestamp", List.of(DOUBLE), TIMESTAMPTZ, a -> fromSeconds(a.real(0)));
     registry.add(
         "to_timestamp",
         Overload.refused("to_timestamp with a format", List.of(SqlType.TEXT, SqlType.TEXT)));
     for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
+      registry.add("age", List.of(type, type), INTERVAL, a -> age(a.integer(0), a.integer(1)));
+      registry.add("age", Overload.refused("age with one argument", List.of(type)));
       registry.add(
           "date_bin",
           List.of(INTERVAL, type, type),
           type,
           Arguments.longKernel(a -> bin(a.interval(0), a.integer(1), a.integer(2))));
     }
+  }
+
+  /** PostgreSQL reads other names as abbreviations or as POSIX rules, whose signs are reversed. */
+  private static ZoneId zone(String name) {
+    if (!name.contains("/") && !name.equalsIgnoreCase("UTC")) {
+      throw SqlException.unsupported("a time zone that is not named like Europe/Berlin");
+    }
+    return Zones.named(name);
+  }
+
+  private static long toLocal(ZoneId zone, long timestamp) {
+    Instant instant = Instant.ofEpochSecond(Math.floorDiv(timestamp, Timestamps.MICROS_PER_SECOND));
+    return shifted(timestamp, zone.getRules().getOffset(instant).getTotalSeconds());
+  }
+
+  private static long fromLocal(ZoneId zone, long timestamp) {
+    return shifted(timestamp, -Zones.offsetOfLocal(zone, Timestamps.toDateTime(timestamp)));
+  }
+
+  private static long shifted(long timestamp, long seconds) {
+    return Timestamps.timestamp(Timestamps.dayOf(timestamp), Timestamps.microsOfDay(timestamp) + seconds * Timestamps.MICROS_PER_SECOND);
+  }
+
+  /** Subtracts field by field. Missing days are borrowed from the earlier date's month. */
+  private static Interval age(long later, long earlier) {
+    if (later < earlier) {
+      Interval reversed = age(Math.max(later, earlier), Math.min(later, earlier));
+      return new Interval(-reversed.months(), -reversed.days(), -reversed.micros());
+    }
+    LocalDate to = LocalDate.ofEpochDay(Timestamps.dayOf(later));
+    LocalDate from = LocalDate.ofEpochDay(Timestamps.dayOf(earlier));
+    long micros = Timestamps.microsOfDay(later) - Timestamps.microsOfDay(earlier);
+    int days = to.getDayOfMonth() - from.getDayOfMonth() - (micros < 0 ? 1 : 0);
+    int months = 12 * (to.getYear() - from.getYear()) + to.getMonthValue() - from.getMonthValue();
+    return new Interval(days < 0 ? months - 1 : months, days < 0 ? days + from.lengthOfMonth() : days, Timestamps.microsOfDay(micros));
   }
 
   private static long date(int year, int month, int day) {

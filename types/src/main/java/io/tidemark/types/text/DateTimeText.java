@@ -8,8 +8,6 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
 import java.time.DateTimeException;
 import java.time.LocalDate;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -121,17 +119,7 @@ final class DateTimeText {
   private static long offsetSeconds(Matcher parts, LocalDate date, long micros) {
     String zone = parts.group("zone");
     if (zone != null && zone.contains("/")) {
-      String known =
-          ZoneId.getAvailableZoneIds().stream()
-              .filter(zone::equalsIgnoreCase)
-              .findAny()
-              .orElseThrow(() ->
-                  new SqlException(
-                      SqlState.INVALID_PARAMETER_VALUE,
-                      "time zone \"" + zone + "\" not recognized"));
-      var local = date.atStartOfDay().plusNanos(micros * 1000);
-      var zoned = local.atZone(ZoneId.of(known)).withLaterOffsetAtOverlap();
-      return local.toEpochSecond(ZoneOffset.UTC) - zoned.toEpochSecond();
+      return Zones.offsetOfLocal(Zones.named(zone), date.atStartOfDay().plusNanos(micros * 1000));
     }
     int hours = number(parts, "zoneHour");
     int minutes = number(parts, "zoneMinute");

@@ -155,10 +155,10 @@ final class CallBinder {
     };
   }
 
-  /** The session's zone is always UTC, so in UTC this is a cast to the other kind of timestamp. */
+  /** The session's zone is always UTC, so in UTC this is only a cast. */
   Expr atTimeZone(Expr time, Expr zone) {
     if (!(zone instanceof Expr.Literal name && "utc".equalsIgnoreCase(name.text()))) {
-      throw SqlException.unsupported("AT TIME ZONE with any zone but 'UTC'");
+      return function("timezone", List.of(zone, time));
     }
     if (time.type().equals(SqlType.TIMESTAMP)) {
       return typing.cast(time, SqlType.TIMESTAMPTZ);
