@@ -70,10 +70,9 @@ abstract class SetAccumulator extends Accumulator {
     BytesVector encoded = encode(rows, argument);
     for (int i = 0; i < rows.count; i++) {
       int row = rows.rows[i];
-      values.stage(
+      values.add(
           rows.groups[row], encoded.data, encoded.starts[i], encoded.lengths[i], rows.weights[row]);
     }
-    values.addStaged();
   }
 
   @Override
@@ -87,10 +86,9 @@ abstract class SetAccumulator extends Accumulator {
       for (long left = header >>> 1; left > 0; left--) {
         int length = (int) in.unsigned(i);
         int start = in.skip(i, length);
-        values.stage(group, in.data, start, length, retractable ? in.signed(i) : 1);
+        values.add(group, in.data, start, length, retractable ? in.signed(i) : 1);
       }
     }
-    values.addStaged();
     summaries.forEach(summary -> summary.merge(in));
   }
 

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.accumulator;
 
-import io.tidemark.dataflow.bytes.KeyTable;
+import io.tidemark.types.codec.Hashing;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.types.BytesVector;
@@ -10,15 +10,31 @@ import java.util.Arrays;
 final class ValueCounts {
   static final int NO_ENTRY = -1;
 
-  /** An entry's key is its group's number and then its value. */
-  private final KeyTable entries = new KeyTable();
+  /** Most sets are tiny, and searching their chains costs less than a hash table does. */
+  private static final int MAX_UNINDEXED = 4;
 
-  private final BytesVector stagedKeys = new BytesVector();
+  private static final int MIN_SLOTS = 16;
+  private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
+  private static final long MIXER = 0x9e3779b97f4a7c15L;
+
+  private final BytesVector strings = new BytesVector();
   private long clearings;
-  private long[] stagedCounts = {};
-  private int[] stagedEntries = {};
+
+  /** For each entry: a short string itself with its length, or a long one's hash made negative. */
+  private long[] prints = {};
+
   private long[] counts = {};
+  private int[] groups = {};
   private int[] nexts = {};
+
+  /** The entries of large sets, each plus one, by the hash of their group and print. */
+  private int[] slots = new int[MIN_SLOTS];
+
+  private int mask = MIN_SLOTS - 1;
+  private int indexed;
+
+  /** For each group, the length of its chain. */
+  private int[] lengths = {};
 
   /** Each group's newest entry plus one. */
   private int[] heads = {};
@@ -30,6 +46,7 @@ final class ValueCounts {
 
   void reserve(int groupCount) {
     heads = Scratch.atLeast(heads, groupCount);
+lengths = Scratch.atLeast(lengths, groupCount);
     sizes = Scratch.atLeast(sizes, groupCount);
     bytes = Scratch.atLeast(bytes, groupCount);
   }
@@ -38,7 +55,11 @@ final class ValueCounts {
     Arrays.fill(heads, 0, groupCount, 0);
     Arrays.fill(sizes, 0, groupCount, 0);
     Arrays.fill(bytes, 0, groupCount, 0);
-    entries.clear();
+    Arrays.fill(lengths, 0, groupCount, 0);
+Arrays.fill(slots, 0, mask + 1, 0);
+indexed = 0;
+mask = MIN_SLOTS - 1;
+strings.clear();
     clearings++;
   }
 
@@ -46,42 +67,91 @@ final class ValueCounts {
     return clearings;
   }
 
-  /** Notes a value for the next {@link #addStaged}. */
-  void stage(int group, byte[] data, int start, int length, long count) {
-    stagedCounts = Scratch.atLeast(stagedCounts, stagedKeys.size + 1);
-    stagedCounts[stagedKeys.size] = count;
-    stagedKeys.reserveBytes(Integer.BYTES + length + Words.SLACK);
-    Words.store(stagedKeys.data, stagedKeys.used, group);
-    Words.copy(data, start, stagedKeys.data, stagedKeys.used + Integer.BYTES, length);
-    stagedKeys.addWritten(Integer.BYTES + length);
+  void add(int group, byte[] data, int start, int length, long count) {
+    long print = length < Long.BYTES ? Words.prefix(data, start, length) | (long) length << LENGTH_SHIFT : Hashing.hash(data, start, length) | Long.MIN_VALUE;
+    int entry = find(group, print, data, start, length);
+    if (entry == NO_ENTRY) {
+      entry = append(group, print, data, start, length);
+    }
+    long before = counts[entry];
+    counts[entry] += count;
+    int change = (Long.signum(counts[entry]) & 1) - (Long.signum(before) & 1);
+    sizes[group] += change;
+    bytes[group] += change * length;
   }
 
-  void addStaged() {
-    int known = entries.size();
-    stagedEntries = Scratch.atLeast(stagedEntries, stagedKeys.size);
-    entries.intern(stagedKeys, stagedEntries);
-    counts = Scratch.atLeast(counts, entries.size());
-    nexts = Scratch.atLeast(nexts, entries.size());
-    for (int entry = known; entry < entries.size(); entry++) {
-      int group = groupOf(entry);
-      counts[entry] = 0;
-      nexts[entry] = heads[group] - 1;
-      heads[group] = entry + 1;
+  private int find(int group, long print, byte[] data, int start, int length) {
+    if (lengths[group] <= MAX_UNINDEXED) {
+      int entry = heads[group] - 1;
+      while (entry != NO_ENTRY && !holds(entry, print, data, start, length)) {
+        entry = nexts[entry];
+      }
+      return entry;
     }
-    for (int i = 0; i < stagedKeys.size; i++) {
-      int entry = stagedEntries[i];
-      long before = counts[entry];
-      counts[entry] += stagedCounts[i];
-      int change = (Long.signum(counts[entry]) & 1) - (Long.signum(before) & 1);
-      int group = groupOf(entry);
-      sizes[group] += change;
-      bytes[group] += change * length(entry);
+    for (int slot = slotOf(group, print); ; slot = (slot + 1) & mask) {
+      int entry = slots[slot] - 1;
+      if (entry == NO_ENTRY || (holds(entry, print, data, start, length) && groups[entry] == group)) {
+        return entry;
+      }
     }
-    stagedKeys.clear();
   }
 
-  private int groupOf(int entry) {
-    return (int) Words.load(data(), entries.keys().starts[entry]);
+  private boolean holds(int entry, long print, byte[] data, int start, int length) {
+    return prints[entry] == print && (print >= 0 || (length(entry) == length && Words.equal(data(), start(entry), data, start, length)));
+  }
+
+  private int append(int group, long print, byte[] data, int start, int length) {
+    int entry = strings.size;
+    if (entry == prints.length) {
+      prints = Scratch.atLeast(prints, entry + 1);
+      counts = Scratch.atLeast(counts, entry + 1);
+      groups = Scratch.atLeast(groups, entry + 1);
+      nexts = Scratch.atLeast(nexts, entry + 1);
+    }
+    strings.reserveBytes(length + Words.SLACK);
+    Words.copy(data, start, strings.data, strings.used, length);
+    strings.addWritten(length);
+    prints[entry] = print;
+    counts[entry] = 0;
+    groups[entry] = group;
+    nexts[entry] = heads[group] - 1;
+    heads[group] = entry + 1;
+    if (++lengths[group] > MAX_UNINDEXED) {
+      index(entry, lengths[group] == MAX_UNINDEXED + 1 ? lengths[group] : 1);
+    }
+    return entry;
+  }
+
+  /** Puts the first entries of a chain into the slots, which stay at most a quarter full. */
+  private void index(int first, int count) {
+    indexed += count;
+    if (indexed <= (mask + 1) / 4) {
+      for (int entry = first, left = count; left > 0; entry = nexts[entry], left--) {
+        place(entry);
+      }
+      return;
+    }
+    Arrays.fill(slots, 0, mask + 1, 0);
+    mask = 16 * Integer.highestOneBit(indexed) - 1;
+    slots = Scratch.atLeast(slots, mask + 1);
+    for (int entry = 0; entry < strings.size; entry++) {
+      if (lengths[groups[entry]] > MAX_UNINDEXED) {
+        place(entry);
+      }
+    }
+  }
+
+  private void place(int entry) {
+    int slot = slotOf(groups[entry], prints[entry]);
+    while (slots[slot] != 0) {
+      slot = (slot + 1) & mask;
+    }
+    slots[slot] = entry + 1;
+  }
+
+  private int slotOf(int group, long print) {
+    long both = print + group * MIXER;
+    return (int) (((Math.unsignedMultiplyHigh(both, MIXER) ^ (both * MIXER)) * MIXER) >>> Integer.SIZE) & mask;
   }
 
   /** Empties a group, which must not be added to again before the next {@link #clear}. */
@@ -122,15 +192,15 @@ final class ValueCounts {
   }
 
   byte[] data() {
-    return entries.keys().data;
+    return strings.data;
   }
 
   int start(int entry) {
-    return entries.keys().starts[entry] + Integer.BYTES;
+    return strings.starts[entry];
   }
 
   int length(int entry) {
-    return entries.keys().lengths[entry] - Integer.BYTES;
+    return strings.lengths[entry];
   }
 
   byte[] value(int entry) {
