@@ -374,4 +374,15 @@ class ViewsTest {
     }
     assertThat(engine.storedRows()).isLessThan(12);
   }
+
+  @Test
+  void aJoinOfStreamsIsStoredInChunksThatItsKeyFinds() {
+    view("v", "SELECT a.shop, b.note FROM sales a JOIN sales b ON a.shop = b.day");
+    engine.insert("sales", "7,0,0,", "8,0,0,", "0,8,0,other").commit();
+    engine.insert(
+        "sales", IntStream.range(0, 500).mapToObj(i -> "1,7,0,note" + i).toArray(String[]::new));
+    assertThat(engine.commit().lookUp("v", "7")).hasSize(500).contains("7,note499");
+    assertThat(engine.lookUp("v", "8")).containsExactly("8,other");
+    assertThat(engine.storedRows()).isLessThan(40);
+  }
 }

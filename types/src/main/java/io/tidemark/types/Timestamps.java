@@ -1,7 +1,7 @@
 package io.tidemark.types;
 
-import java.time.LocalDateTime;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 
 /** The units and ranges of dates and timestamps. */
 public final class Timestamps {
@@ -37,7 +37,9 @@ public final class Timestamps {
   }
 
   public static LocalDateTime toDateTime(long timestamp) {
-    return LocalDate.ofEpochDay(dayOf(timestamp)).atStartOfDay().plusNanos(microsOfDay(timestamp) * 1000);
+    return LocalDate.ofEpochDay(dayOf(timestamp))
+        .atStartOfDay()
+        .plusNanos(microsOfDay(timestamp) * 1000);
   }
 
   public static long dayOf(long timestamp) {

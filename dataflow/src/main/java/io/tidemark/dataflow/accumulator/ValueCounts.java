@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.accumulator;
 
-import io.tidemark.types.codec.Hashing;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.codec.Hashing;
 import java.util.Arrays;
 
 /** A multiset of byte strings for each group. Each distinct string of a group is an entry. */
@@ -46,7 +46,7 @@ final class ValueCounts {
 
   void reserve(int groupCount) {
     heads = Scratch.atLeast(heads, groupCount);
-lengths = Scratch.atLeast(lengths, groupCount);
+    lengths = Scratch.atLeast(lengths, groupCount);
     sizes = Scratch.atLeast(sizes, groupCount);
     bytes = Scratch.atLeast(bytes, groupCount);
   }
@@ -56,10 +56,10 @@ lengths = Scratch.atLeast(lengths, groupCount);
     Arrays.fill(sizes, 0, groupCount, 0);
     Arrays.fill(bytes, 0, groupCount, 0);
     Arrays.fill(lengths, 0, groupCount, 0);
-Arrays.fill(slots, 0, mask + 1, 0);
-indexed = 0;
-mask = MIN_SLOTS - 1;
-strings.clear();
+    Arrays.fill(slots, 0, mask + 1, 0);
+    indexed = 0;
+    mask = MIN_SLOTS - 1;
+    strings.clear();
     clearings++;
   }
 
@@ -68,7 +68,10 @@ strings.clear();
   }
 
   void add(int group, byte[] data, int start, int length, long count) {
-    long print = length < Long.BYTES ? Words.prefix(data, start, length) | (long) length << LENGTH_SHIFT : Hashing.hash(data, start, length) | Long.MIN_VALUE;
+    long print =
+        length < Long.BYTES
+            ? Words.prefix(data, start, length) | (long) length << LENGTH_SHIFT
+            : Hashing.hash(data, start, length) | Long.MIN_VALUE;
     int entry = find(group, print, data, start, length);
     if (entry == NO_ENTRY) {
       entry = append(group, print, data, start, length);
@@ -90,14 +93,17 @@ strings.clear();
     }
     for (int slot = slotOf(group, print); ; slot = (slot + 1) & mask) {
       int entry = slots[slot] - 1;
-      if (entry == NO_ENTRY || (holds(entry, print, data, start, length) && groups[entry] == group)) {
+      if (entry == NO_ENTRY
+          || (holds(entry, print, data, start, length) && groups[entry] == group)) {
         return entry;
       }
     }
   }
 
   private boolean holds(int entry, long print, byte[] data, int start, int length) {
-    return prints[entry] == print && (print >= 0 || (length(entry) == length && Words.equal(data(), start(entry), data, start, length)));
+    return prints[entry] == print
+        && (print >= 0
+            || (length(entry) == length && Words.equal(data(), start(entry), data, start, length)));
   }
 
   private int append(int group, long print, byte[] data, int start, int length) {
@@ -151,7 +157,9 @@ strings.clear();
 
   private int slotOf(int group, long print) {
     long both = print + group * MIXER;
-    return (int) (((Math.unsignedMultiplyHigh(both, MIXER) ^ (both * MIXER)) * MIXER) >>> Integer.SIZE) & mask;
+    return (int)
+            (((Math.unsignedMultiplyHigh(both, MIXER) ^ (both * MIXER)) * MIXER) >>> Integer.SIZE)
+        & mask;
   }
 
   /** Empties a group, which must not be added to again before the next {@link #clear}. */

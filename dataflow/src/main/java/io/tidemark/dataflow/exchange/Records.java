@@ -29,6 +29,11 @@ public final class Records {
     return Math.toIntExact(room);
   }
 
+  /** Returns how much room {@link #write} needs for one row of so many bytes. */
+  public static int room(int rowBytes) {
+    return MAX_HEADER_BYTES + rowBytes + Words.SLACK;
+  }
+
   /** Writes one row as a record and returns the position after it. */
   public static int write(
       byte[] out, int at, int channel, BytesVector keys, BytesVector values, int row) {

@@ -111,7 +111,7 @@ public sealed interface Node {
   record Upserting(Input input, TableId table, TableId tombstones) implements Unary {}
 
   /**
-   * Keeps a view's rows in chunks, if they are never retracted and no key could find them.
+   * Keeps a view's rows in chunks, if they are never retracted.
    *
    * @param counter holds how many chunks a shard has
    */

@@ -20,6 +20,11 @@ public sealed interface Placement {
     return new ByColumns(List.of());
   }
 
+  /** Returns how many columns pick a row's shard, which is more than there are if none tell it. */
+  default int shardKeyLength() {
+    return this instanceof ByColumns(List<Integer> columns) ? columns.size() : Integer.MAX_VALUE;
+  }
+
   /** Returns the columns that pick a row's shard, or none. */
   default List<Integer> shardColumns() {
     return this instanceof ByColumns(List<Integer> columns) ? columns : List.of();

@@ -127,12 +127,14 @@ final class ViewCompiler {
       // No column picks the shard, so a look-up by the key would otherwise be a scan.
       return stored(new Input(rows, input.placement(), SortKey.ascending(uniqueKey)));
     }
-    if (input.traits().retractable() || !(input.placement() instanceof Placement.Scattered)) {
+    if (input.traits().retractable()) {
       return stored(input);
     }
     nodes.add(
         new Node.Appending(
-            input, new TableId(view.id(), ViewGraph.STORED_PART, false), newTable(false)));
+            input,
+            new TableId(view.id(), ViewGraph.STORED_PART, !input.key().isEmpty()),
+            newTable(false)));
     return new ViewGraph(
         view, List.copyOf(nodes), Pipeline.identity(input.types()), input.traits());
   }

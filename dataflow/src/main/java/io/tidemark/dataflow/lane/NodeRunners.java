@@ -32,7 +32,7 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut) {
       case Node.Repeating node ->
           new OperatorRunner(
               node, (inputs, _, output) -> output.accept(inputs.getFirst().repeated(node.times())));
-      case Node.Appending node -> new AppendingRunner(node, rowsOf(task).reader());
+      case Node.Appending node -> new AppendingRunner(node);
       case Node.Storing node -> new StoringRunner(node);
       case Node.Joining node -> join(task.view(), node);
       case Node.Sifting node when node.input().placement() instanceof Placement.Funnelled ->

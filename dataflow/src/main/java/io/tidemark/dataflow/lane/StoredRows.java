@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads a table of a shard, for a view that is building or a top-N that has run short. */
 record StoredRows(TableId table, RowReader reader) {
   private static final int MAX_PAGE_ROWS = 1024;
+  private static final int FIRST_PAGE_ROWS = 32;
+  private static final int PAGE_BYTES = 256 << 10;
   private static final int TYPICAL_ROW_BYTES = 64;
 
   static StoredRows of(StoredLayout layout) {
@@ -46,7 +48,7 @@ record StoredRows(TableId table, RowReader reader) {
       BiConsumer<BytesVector, BytesVector> pages) {
     BytesVector keys = new BytesVector();
     BytesVector values = new BytesVector();
-    int pageRows = Math.clamp(maxBytes / TYPICAL_ROW_BYTES, 1, MAX_PAGE_ROWS);
+    int pageRows = Math.clamp(maxBytes / TYPICAL_ROW_BYTES, 1, FIRST_PAGE_ROWS);
     byte[] after = from;
     long bytes = 0;
     do {
@@ -54,8 +56,11 @@ record StoredRows(TableId table, RowReader reader) {
       values.clear();
       int count = state.scan(table, KeyRange.ALL, after, pageRows, keys, values);
       pages.accept(keys, values);
-      bytes += keys.used + values.used;
+      long pageBytes = reader.bytesOf(keys, values);
+      bytes += pageBytes;
       after = count == pageRows ? keys.bytes(count - 1) : null;
+      pageRows =
+          Math.clamp(Math.min(maxBytes, PAGE_BYTES) * count / (pageBytes + 1), 1, MAX_PAGE_ROWS);
     } while (after != null && bytes < maxBytes);
     return after;
   }

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.layout;
 
+import io.tidemark.dataflow.graph.Placement;
 import io.tidemark.plan.Relation;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
@@ -8,11 +9,15 @@ import io.tidemark.types.InvariantViolation;
 import java.util.BitSet;
 import java.util.List;
 
-/** A view whose rows are only ever added, stored a few at a time under rising numbers. */
-record ChunkedLayout(Relation relation, TableId table) implements StoredLayout {
+/**
+ * A view whose rows are only ever added. They are stored as {@link Chunks}, under the columns that
+ * pick their shard and a rising number.
+ */
+record ChunkedLayout(Relation relation, TableId table, Placement placement)
+    implements StoredLayout {
   @Override
   public List<Integer> keyColumns() {
-    return List.of();
+    return placement.shardColumns();
   }
 
   @Override
@@ -22,12 +27,12 @@ record ChunkedLayout(Relation relation, TableId table) implements StoredLayout {
 
   @Override
   public int shardKeyLength() {
-    return Integer.MAX_VALUE;
+    return placement.shardKeyLength();
   }
 
   @Override
   public RowReader newReader(BitSet wanted) {
-    return new ChunkReader(relation.types());
+    return new Chunks(relation.types(), keyOrder());
   }
 
   @Override

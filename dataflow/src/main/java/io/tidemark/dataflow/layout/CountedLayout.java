@@ -27,9 +27,7 @@ record CountedLayout(Relation relation, TableId table, Placement placement, List
 
   @Override
   public int shardKeyLength() {
-    return placement instanceof Placement.ByColumns(List<Integer> columns)
-        ? columns.size()
-        : Integer.MAX_VALUE;
+    return placement.shardKeyLength();
   }
 
   @Override

@@ -11,6 +11,11 @@ import java.util.List;
 public interface RowReader {
   Batch read(BytesVector keys, BytesVector values);
 
+  /** Returns about how many bytes the rows of these entries take once they are read. */
+  default long bytesOf(BytesVector keys, BytesVector values) {
+    return (long) keys.used + values.used;
+  }
+
   /** Returns the rows that the last call left out because they hold an error. */
   default List<FailedRow> failures() {
     return List.of();

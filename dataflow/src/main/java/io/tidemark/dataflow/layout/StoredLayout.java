@@ -45,7 +45,8 @@ public sealed interface StoredLayout
               input.placement().shardColumns(),
               input.placement().shardColumns().size());
       case Node.Listing listing -> new ListedLayout(graph.relation(), listing, graph.output());
-      case Node.Appending appending -> new ChunkedLayout(graph.relation(), appending.table());
+      case Node.Appending appending ->
+          new ChunkedLayout(graph.relation(), appending.table(), appending.input().placement());
       case Node.Storing(Input input, TableId table) ->
           new CountedLayout(graph.relation(), table, input.placement(), input.key());
       default -> throw new InvariantViolation(graph.relation().name() + " ends without a table");

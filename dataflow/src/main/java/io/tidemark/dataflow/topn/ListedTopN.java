@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.topn;
 
+import io.tidemark.dataflow.exchange.PartitionedChanges;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.ShardWriter;
@@ -42,7 +43,7 @@ public final class ListedTopN {
     lastPlace = TopNOperator.lastPlace(topN);
     minSpare = reserve == null ? 0 : (int) lastPlace / 2 + 2;
     standings = new Standings(topN, table, new SortedFormat(topN));
-    changes = new PartitionedChanges(topN);
+    changes = new PartitionedChanges(topN.input().types(), topN.partition());
   }
 
   public static boolean suits(Rel.TopN topN) {

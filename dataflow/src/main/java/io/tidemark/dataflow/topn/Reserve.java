@@ -3,6 +3,7 @@ package io.tidemark.dataflow.topn;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.exchange.PartitionedChanges;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;

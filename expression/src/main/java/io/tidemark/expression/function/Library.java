@@ -45,7 +45,7 @@ public final class Library {
     DateTrunc.register(REGISTRY);
     Extract.register(REGISTRY);
     TimeFunctions.register(REGISTRY);
-TimePatterns.register(REGISTRY);
+    TimePatterns.register(REGISTRY);
     MathFunctions.register(REGISTRY);
     TextSlices.register(REGISTRY);
     TextFunctions.register(REGISTRY);

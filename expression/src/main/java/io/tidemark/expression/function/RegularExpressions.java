@@ -1,12 +1,12 @@
 package io.tidemark.expression.function;
 
-import java.util.Collections;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import java.util.Collections;
 import java.util.List;
 
 /** The operators and functions of regular expressions. RE2 runs them in time linear in the text. */
@@ -32,7 +32,13 @@ final class RegularExpressions {
               () -> Arguments.kernel(new Match(operator))));
     }
     for (int count = 3; count <= 4; count++) {
-      registry.add("regexp_replace", new Overload(Collections.nCopies(count, SqlType.TEXT), SqlType.TEXT, true, () -> Arguments.kernel(new Replacement())));
+      registry.add(
+          "regexp_replace",
+          new Overload(
+              Collections.nCopies(count, SqlType.TEXT),
+              SqlType.TEXT,
+              true,
+              () -> Arguments.kernel(new Replacement())));
     }
   }
 
@@ -66,7 +72,10 @@ final class RegularExpressions {
     public String apply(Arguments arguments) {
       String source = arguments.text(1);
       String options = arguments.count() > 3 ? arguments.text(3) : "";
-      int flags = Pattern.DOTALL | Pattern.LONGEST_MATCH | (options.contains("i") ? Pattern.CASE_INSENSITIVE : 0);
+      int flags =
+          Pattern.DOTALL
+              | Pattern.LONGEST_MATCH
+              | (options.contains("i") ? Pattern.CASE_INSENSITIVE : 0);
       if (!options.replace("g", "").replace("i", "").isEmpty()) {
         throw SqlException.unsupported("a flag of regexp_replace other than g and i");
       }
@@ -90,7 +99,10 @@ final class RegularExpressions {
 
     private void expand(String template, Matcher match, StringBuilder result) {
       for (int at = 0; at < template.length(); ) {
-        char next = template.charAt(at) == '\\' && at + 1 < template.length() ? template.charAt(at + 1) : ' ';
+        char next =
+            template.charAt(at) == '\\' && at + 1 < template.length()
+                ? template.charAt(at + 1)
+                : ' ';
         int group = "&123456789".indexOf(next);
         if (group > 0 && last.pattern().contains("|")) {
           throw SqlException.unsupported("a group of a pattern with |, in regexp_replace,");
@@ -107,7 +119,8 @@ final class RegularExpressions {
 
   private static Pattern compile(String source, int flags) {
     if (source.length() > MAX_PATTERN_LENGTH || NESTED_COUNTS.matcher(source).find()) {
-      throw new SqlException(SqlState.INVALID_REGULAR_EXPRESSION, "regular expression is too complex");
+      throw new SqlException(
+          SqlState.INVALID_REGULAR_EXPRESSION, "regular expression is too complex");
     }
     if (OTHER_MEANING.matcher(source).find()) {
       throw SqlException.unsupported("\\b, \\B or a back reference in a regular expression");
@@ -115,7 +128,8 @@ final class RegularExpressions {
     try {
       return Pattern.compile(source, flags);
     } catch (PatternSyntaxException e) {
-      throw new SqlException(SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + e.getDescription());
+      throw new SqlException(
+          SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + e.getDescription());
     }
   }
 }

@@ -1,8 +1,5 @@
 package io.tidemark.expression.function;
 
-import java.time.Instant;
-import java.time.ZoneId;
-import io.tidemark.types.text.Zones;
 import static io.tidemark.types.SqlType.DATE;
 import static io.tidemark.types.SqlType.DOUBLE;
 import static io.tidemark.types.SqlType.INTEGER;
@@ -16,8 +13,11 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
+import io.tidemark.types.text.Zones;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.List;
 
 /** Functions that make dates and timestamps. */
@@ -33,8 +33,16 @@ final class TimeFunctions {
         List.of(INTEGER, INTEGER, INTEGER),
         DATE,
         a -> date((int) a.integer(0), (int) a.integer(1), (int) a.integer(2)));
-    registry.add("timezone", List.of(SqlType.TEXT, TIMESTAMPTZ), TIMESTAMP, Arguments.longKernel(a -> toLocal(zone(a.text(0)), a.integer(1))));
-    registry.add("timezone", List.of(SqlType.TEXT, TIMESTAMP), TIMESTAMPTZ, Arguments.longKernel(a -> fromLocal(zone(a.text(0)), a.integer(1))));
+    registry.add(
+        "timezone",
+        List.of(SqlType.TEXT, TIMESTAMPTZ),
+        TIMESTAMP,
+        Arguments.longKernel(a -> toLocal(zone(a.text(0)), a.integer(1))));
+    registry.add(
+        "timezone",
+        List.of(SqlType.TEXT, TIMESTAMP),
+        TIMESTAMPTZ,
+        Arguments.longKernel(a -> fromLocal(zone(a.text(0)), a.integer(1))));
     registry.add("to_timestamp", List.of(DOUBLE), TIMESTAMPTZ, a -> fromSeconds(a.real(0)));
     registry.add(
         "to_timestamp",
@@ -68,7 +76,9 @@ final class TimeFunctions {
   }
 
   private static long shifted(long timestamp, long seconds) {
-    return Timestamps.timestamp(Timestamps.dayOf(timestamp), Timestamps.microsOfDay(timestamp) + seconds * Timestamps.MICROS_PER_SECOND);
+    return Timestamps.timestamp(
+        Timestamps.dayOf(timestamp),
+        Timestamps.microsOfDay(timestamp) + seconds * Timestamps.MICROS_PER_SECOND);
   }
 
   /** Subtracts field by field. Missing days are borrowed from the earlier date's month. */
@@ -82,7 +92,10 @@ final class TimeFunctions {
     long micros = Timestamps.microsOfDay(later) - Timestamps.microsOfDay(earlier);
     int days = to.getDayOfMonth() - from.getDayOfMonth() - (micros < 0 ? 1 : 0);
     int months = 12 * (to.getYear() - from.getYear()) + to.getMonthValue() - from.getMonthValue();
-    return new Interval(days < 0 ? months - 1 : months, days < 0 ? days + from.lengthOfMonth() : days, Timestamps.microsOfDay(micros));
+    return new Interval(
+        days < 0 ? months - 1 : months,
+        days < 0 ? days + from.lengthOfMonth() : days,
+        Timestamps.microsOfDay(micros));
   }
 
   private static long date(int year, int month, int day) {

@@ -1,23 +1,22 @@
 package io.tidemark.expression.function;
 
-import java.util.ArrayList;
-import java.util.function.Function;
-import java.time.temporal.IsoFields;
-import java.util.List;
-import java.time.LocalDateTime;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlType;
-import io.tidemark.types.Timestamps;
 import static io.tidemark.types.SqlType.TEXT;
 import static io.tidemark.types.SqlType.TIMESTAMP;
 import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 
-
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Timestamps;
+import java.time.LocalDateTime;
 import java.time.temporal.ChronoField;
-import java.util.regex.Pattern;
+import java.time.temporal.IsoFields;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The function {@code to_char} for timestamps. It keeps the parts of the last pattern. */
 final class TimePatterns implements Arguments.Formula {
@@ -34,10 +33,14 @@ final class TimePatterns implements Arguments.Formula {
 
   static void register(Registry registry) {
     for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
-      registry.add("to_char", new Overload(List.of(type, TEXT), TEXT, true, () -> Arguments.kernel(new TimePatterns())));
+      registry.add(
+          "to_char",
+          new Overload(
+              List.of(type, TEXT), TEXT, true, () -> Arguments.kernel(new TimePatterns())));
     }
     for (SqlType type : List.of(SqlType.NUMERIC, SqlType.DOUBLE, SqlType.INTERVAL)) {
-      registry.add("to_char", Overload.refused("to_char of anything but a timestamp", List.of(type, TEXT)));
+      registry.add(
+          "to_char", Overload.refused("to_char of anything but a timestamp", List.of(type, TEXT)));
     }
   }
 
@@ -62,9 +65,11 @@ final class TimePatterns implements Arguments.Formula {
       } else if (part.group("name") != null) {
         parts.add(name(part.group("name"), part.group("fm") == null));
       } else if (part.group("number") != null) {
-        parts.add(number(part.group("number").toUpperCase(Locale.ROOT), part.group("bare") == null));
+        parts.add(
+            number(part.group("number").toUpperCase(Locale.ROOT), part.group("bare") == null));
       } else {
-        throw SqlException.unsupported("to_char's pattern from \"%s\" on".formatted(pattern.substring(part.start())));
+        throw SqlException.unsupported(
+            "to_char's pattern from \"%s\" on".formatted(pattern.substring(part.start())));
       }
     }
     return parts;
@@ -73,14 +78,21 @@ final class TimePatterns implements Arguments.Formula {
   private static Function<LocalDateTime, String> name(String keyword, boolean padded) {
     String kind = keyword.toUpperCase(Locale.ROOT);
     return time -> {
-      String whole = kind.startsWith("MON") ? time.getMonth().name() : kind.startsWith("D") ? time.getDayOfWeek().name() : time.getHour() < 12 ? "AM" : "PM";
+      String whole =
+          kind.startsWith("MON")
+              ? time.getMonth().name()
+              : kind.startsWith("D")
+                  ? time.getDayOfWeek().name()
+                  : time.getHour() < 12 ? "AM" : "PM";
       String upper =
           switch (kind) {
             case "MON", "DY" -> whole.substring(0, 3);
-            case "MONTH", "DAY" -> whole + " ".repeat(padded ? "SEPTEMBER".length() - whole.length() : 0);
+            case "MONTH", "DAY" ->
+                whole + " ".repeat(padded ? "SEPTEMBER".length() - whole.length() : 0);
             default -> whole;
           };
-      int capitals = keyword.equals(kind) ? upper.length() : Character.isUpperCase(keyword.charAt(0)) ? 1 : 0;
+      int capitals =
+          keyword.equals(kind) ? upper.length() : Character.isUpperCase(keyword.charAt(0)) ? 1 : 0;
       return upper.substring(0, capitals) + upper.substring(capitals).toLowerCase(Locale.ROOT);
     };
   }
@@ -103,7 +115,8 @@ final class TimePatterns implements Arguments.Formula {
     return switch (keyword) {
       case "YYYY" -> time.get(ChronoField.YEAR_OF_ERA);
       case "YY" -> time.get(ChronoField.YEAR_OF_ERA) % 100;
-      case "IYYY" -> Math.max(time.get(IsoFields.WEEK_BASED_YEAR), 1 - time.get(IsoFields.WEEK_BASED_YEAR));
+      case "IYYY" ->
+          Math.max(time.get(IsoFields.WEEK_BASED_YEAR), 1 - time.get(IsoFields.WEEK_BASED_YEAR));
       case "Q" -> time.get(IsoFields.QUARTER_OF_YEAR);
       case "MM" -> time.getMonthValue();
       case "IW" -> time.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);

@@ -1,17 +1,17 @@
-package io.tidemark.dataflow.topn;
+package io.tidemark.dataflow.exchange;
 
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.plan.Rel;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
 import io.tidemark.types.codec.KeyCodec;
 import java.util.Arrays;
+import java.util.List;
 
-/** Changes in the form of a {@link SortedFormat}, chained by partition. */
-final class PartitionedChanges {
-  static final int NONE = -1;
+/** Counted rows that start with the key of their partition, chained by that. */
+public final class PartitionedChanges {
+  public static final int NONE = -1;
 
   private final KeyCodec partitionCodec;
   private final BytesVector partitionKeys = new BytesVector();
@@ -20,15 +20,15 @@ final class PartitionedChanges {
   private int[] partitionOf = {};
 
   /** For each partition its first change, and for each change the next one. */
-  int[] first = {};
+  public int[] first = {};
 
-  int[] next = {};
+  public int[] next = {};
 
-  PartitionedChanges(Rel.TopN topN) {
-    partitionCodec = KeyCodec.of(topN.input().types(), topN.partition());
+  public PartitionedChanges(List<SqlType> types, List<Integer> partition) {
+    partitionCodec = KeyCodec.of(types, partition);
   }
 
-  void load(Records input) {
+  public void load(Records input) {
     records = input;
     partitionKeys.reset(size());
     partitionKeys.data = data();
@@ -46,32 +46,32 @@ final class PartitionedChanges {
     }
   }
 
-  int size() {
+  public int size() {
     return records.size();
   }
 
-  BytesVector rows() {
+  public BytesVector rows() {
     return records.keys;
   }
 
-  BytesVector partitions() {
+  public BytesVector partitions() {
     return partitions.keys();
   }
 
-  long weight(int change) {
+  public long weight(int change) {
     return Counts.read(records.values, change);
   }
 
-  byte[] data() {
+  public byte[] data() {
     return records.keys.data;
   }
 
   /** Returns where a change's string goes on after its partition. */
-  int start(int change) {
+  public int start(int change) {
     return records.keys.starts[change] + partitionKeys.lengths[change];
   }
 
-  int length(int change) {
+  public int length(int change) {
     return records.keys.lengths[change] - partitionKeys.lengths[change];
   }
 }

@@ -1,0 +1,89 @@
+package io.tidemark.dataflow.layout;
+
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.exchange.Inbox;
+import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.plan.SortKey;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.codec.Varints;
+import java.util.List;
+import java.util.stream.IntStream;
+import net.jpountz.lz4.LZ4Factory;
+
+/**
+ * Stored values that each hold some counted rows: the length of their {@link Records}, and those as
+ * an LZ4 block. Every stored byte is paid for in three copies, and a join's rows repeat much.
+ */
+public final class Chunks implements RowReader {
+  /** Scans are paced by stored keys, so one must not stand for very many rows. */
+  private static final int MAX_ROWS = 32;
+
+  private static final int MAX_BYTES = 16 << 10;
+  private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
+
+  private final CountedReader rows;
+  private final Inbox inbox = new Inbox(1);
+  private byte[] plain = {};
+
+  public Chunks(List<SqlType> types, List<SortKey> key) {
+    rows = new CountedReader(types, key);
+  }
+
+  /**
+   * Appends a chunk of the first records of a chain, and returns the first that is left.
+   *
+   * @param next for each record the next of its chain, or a negative number
+   */
+  public int append(Records records, int first, int[] next, BytesVector chunks) {
+    int length = 0;
+    int row = first;
+    for (int count = 0;
+        row >= 0 && count < MAX_ROWS && length < MAX_BYTES;
+        count++, row = next[row]) {
+      plain =
+          Scratch.atLeast(
+              plain,
+              length + Records.room(records.keys.lengths[row] + records.values.lengths[row]));
+      length = Records.write(plain, length, 0, records.keys, records.values, row);
+    }
+    chunks.reserveBytes(Varints.MAX_BYTES + LZ4.fastCompressor().maxCompressedLength(length));
+    int at = Varints.write(chunks.data, chunks.used, length);
+    chunks.addWritten(
+        at - chunks.used + LZ4.fastCompressor().compress(plain, 0, length, chunks.data, at));
+    return row;
+  }
+
+  @Override
+  public Batch read(BytesVector keys, BytesVector chunks) {
+    inbox.clear();
+    inbox.open(
+        IntStream.range(0, chunks.size)
+            .filter(chunk -> !chunks.isNull(chunk))
+            .mapToObj(chunk -> expand(chunks, chunk))
+            .toList());
+    Records records = inbox.take(0);
+    return rows.read(records.keys, records.values);
+  }
+
+  @Override
+  public long bytesOf(BytesVector keys, BytesVector chunks) {
+    return IntStream.range(0, chunks.size)
+        .mapToLong(chunk -> Varints.read(chunks.data, chunks.starts[chunk]))
+        .sum();
+  }
+
+  private static byte[] expand(BytesVector chunks, int chunk) {
+    int at = Varints.skip(chunks.data, chunks.starts[chunk]);
+    byte[] records = new byte[(int) Varints.read(chunks.data, chunks.starts[chunk])];
+    LZ4.safeDecompressor()
+        .decompress(chunks.data, at, chunks.starts[chunk] + chunks.lengths[chunk] - at, records, 0);
+    return records;
+  }
+
+  @Override
+  public List<FailedRow> failures() {
+    return rows.failures();
+  }
+}
