@@ -19,7 +19,7 @@ final class Workforce implements AutoCloseable {
 
   private final Connection connection;
 
-  private record Worker(String name, boolean up, int led) {}
+  private record Worker(String name, boolean settled, int led, boolean hot) {}
 
   Workforce(Gateway gateway) throws SQLException {
     connection = gateway.connect(PATIENCE);
@@ -30,13 +30,15 @@ final class Workforce implements AutoCloseable {
   }
 
   /**
-   * Returns whether there are this many workers, with all their copies and a fair share of leads.
+   * Returns whether there are this many workers, with all their copies, their full weight and a
+   * fair share of leads. A hot shard counts for many.
    */
   boolean isEven(int count) throws SQLException {
     List<Worker> workers = workers();
     double mean = workers.stream().mapToInt(Worker::led).average().orElse(0);
     return workers.size() == count
-        && workers.stream().allMatch(worker -> worker.up && worker.led >= FAIR_SHARE * mean);
+        && workers.stream()
+            .allMatch(worker -> worker.settled && (worker.hot || worker.led >= FAIR_SHARE * mean));
   }
 
   void remove(List<String> names) throws SQLException {
@@ -56,9 +58,12 @@ final class Workforce implements AutoCloseable {
     try (Statement statement = connection.createStatement();
         ResultSet rows =
             statement.executeQuery(
-                "SELECT name, state = 'up', shards_led FROM tidemark.nodes WHERE roles LIKE '%worker%'")) {
+                "SELECT name, state = 'up' AND weight = 100, shards_led, hot_shards IS NOT NULL"
+                    + " FROM tidemark.nodes LEFT JOIN tidemark.progress ON node = name"
+                    + " WHERE roles LIKE '%worker%'")) {
       while (rows.next()) {
-        workers.add(new Worker(rows.getString(1), rows.getBoolean(2), rows.getInt(3)));
+        workers.add(
+            new Worker(rows.getString(1), rows.getBoolean(2), rows.getInt(3), rows.getBoolean(4)));
       }
     }
     return workers;

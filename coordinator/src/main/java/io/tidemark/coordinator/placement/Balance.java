@@ -35,7 +35,10 @@ final class Balance {
   private static final double ROOMY = 0.6;
 
   /** Below this load, even cold code keeps up. */
-  private static final double IDLE = 0.25;
+  private static final double COLD_KEEPS_UP = 0.08;
+
+  /** Loads below this are too small to compare. */
+  private static final double IDLE = 0.125;
 
   private static final int LEAST_WEIGHT = 5;
   private static final int NEWCOMER_WEIGHT = 12;
@@ -71,6 +74,11 @@ final class Balance {
   /** Returns the share of sources and leads of a node that is up, in percent of a full one. */
   int weight(NodeId node) {
     return workers.isUp(node) ? standing(node).weight : Member.FULL_WEIGHT;
+  }
+
+  /** Returns whether a node has yet to take its full share since it started. */
+  boolean isWarming(NodeId node) {
+    return workers.isUp(node) && standing(node).warming;
   }
 
   /** Returns a node's share of copies, in the same terms. */
@@ -144,7 +152,7 @@ final class Balance {
    * change. Mere room is no reason: a node that is still slow would fall behind again.
    */
   static int levelWeight(int weight, double busy, double othersBusy) {
-    double level = weight * Math.max(othersBusy, IDLE / 2) / Math.max(busy, 0.01);
+    double level = weight * Math.max(othersBusy, IDLE) / Math.max(busy, 0.01);
     if (level >= NEARLY_FULL_WEIGHT) {
       return Member.FULL_WEIGHT;
     }
@@ -161,7 +169,7 @@ final class Balance {
               .filter(other ->
                   !other.equals(node) && standings.containsKey(other) && workers.isUp(other))
               .limit(SAMPLE)
-              .anyMatch(other -> busy(other) > IDLE);
+              .anyMatch(other -> busy(other) > COLD_KEEPS_UP);
       known = new Standing(incarnation, warming ? NEWCOMER_WEIGHT : Member.FULL_WEIGHT, warming);
       standings.put(node, known);
     }

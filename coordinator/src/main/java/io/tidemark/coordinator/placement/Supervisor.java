@@ -53,6 +53,10 @@ public final class Supervisor {
 
   private final Map<NodeId, Long> relied = new HashMap<>();
   private @Nullable String obstacle;
+
+  /** When the sources were last seen not to trail. */
+  private long levelNanos;
+
   private List<Object> rightLeadersFor = List.of();
   private CopyIndex index = new CopyIndex(Placement.NONE);
 
@@ -73,6 +77,7 @@ public final class Supervisor {
     this.balance = new Balance(workers, placement);
     this.rehoming = new Rehoming(clock, workers, leavers, balance);
     this.startedNanos = clock.nanos();
+    this.levelNanos = startedNanos;
   }
 
   /** Returns why the last attempt at a recovery found no way, if it did not. */
@@ -151,7 +156,9 @@ public final class Supervisor {
     if (relieved.isPresent()) {
       return Optional.of(relieved.get() + " cannot keep up");
     }
-    if (isCatchingUp(placement) && generationNanos < CATCH_UP_GRACE.toNanos()) {
+    if (!isCatchingUp(placement)) {
+      levelNanos = clock.nanos();
+    } else if (Math.min(generationNanos, clock.nanos() - levelNanos) < CATCH_UP_GRACE.toNanos()) {
       return Optional.empty();
     }
     return balance
@@ -353,8 +360,16 @@ public final class Supervisor {
           prefer(
               prefer(shard.inSync(), node -> !leavers.isStopping(node)),
               node -> !isOnProbation(node));
+      // A shard that has moved to newcomers only may keep its leader until one of them is warm.
+      boolean onlyNewcomers = shard.homes().stream().allMatch(balance::isWarming);
       candidates.add(
-          prefer(prefer(fit, node -> !catchingUp.contains(node)), shard.homes()::contains));
+          prefer(
+              prefer(fit, node -> !catchingUp.contains(node)),
+              node ->
+                  shard.homes().contains(node)
+                      || (onlyNewcomers
+                          && node.equals(shard.leader())
+                          && !leavers.isDeparting(node))));
     }
     return Leaders.choose(
         shards.stream().map(ShardPlacement::leader).toList(),

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * belongs to the control loop.
  */
 public final class Copies {
-  private static final int MAX_TRANSFERS = 6;
+
   private static final int MAX_EARLY_DELTAS = 24;
 
   /** Past this, copies that no commit waits for fall behind rather than fill the memory. */
@@ -41,6 +41,7 @@ public final class Copies {
 
   private final WorkerContext context;
   private final Transfers transfers;
+  private final TransferPace pace;
   private final SortedMap<Integer, Copy> copies = new TreeMap<>();
   private Placement placement;
   private Stamp committed;
@@ -54,13 +55,13 @@ public final class Copies {
   private long syncedNanos;
   private int syncsRunning;
   private long unsyncedBytes;
-  private int transfersRunning;
 
   /** Takes over the store's copies, which must be rolled back and synced. */
   public Copies(WorkerContext context, Placement placement, Transfers transfers) {
     this.context = context;
     this.placement = placement;
     this.transfers = transfers;
+    pace = new TransferPace(context.clock());
     committed = placement.base();
     dueEpoch = committed.epoch();
     nextDueEpoch = dueEpoch;
@@ -85,6 +86,7 @@ public final class Copies {
   public void committed(Stamp stamp) {
     if (stamp.epoch() > committed.epoch()) {
       committed = stamp;
+      pace.committed();
     }
   }
 
@@ -290,11 +292,11 @@ public final class Copies {
   private void fetchMissing() {
     long now = context.clock().nanos();
     for (Copy copy : copies.values()) {
-      if (transfersRunning < MAX_TRANSFERS
-          && copy.applied.epoch() < dueEpoch
+      if (copy.applied.epoch() < dueEpoch
           && copy.isIdle()
           && now - copy.retryNanos >= 0
-          && isHolder(copy.shard)) {
+          && isHolder(copy.shard)
+          && pace.allows(isRepair(copy))) {
         List<NodeId> senders =
             placement.shards().get(copy.shard).inSync().stream()
                 .filter(node -> !node.equals(context.self()))
@@ -306,17 +308,23 @@ public final class Copies {
     }
   }
 
+  /** Returns whether the shard lacks a copy, or commits wait for this one. */
+  private boolean isRepair(Copy copy) {
+    ShardPlacement shard = placement.shards().get(copy.shard);
+    return isInSync(copy) || shard.inSync().size() < shard.homes().size();
+  }
+
   private void fetch(Copy copy, NodeId sender) {
     copy.transferring = true;
     copy.attempts++;
     copy.durable = null;
-    transfersRunning++;
+    Runnable ended = pace.start();
     transfers.fetch(
         copy.shard,
         sender,
         committed,
         head -> {
-          transfersRunning--;
+          ended.run();
           copy.transferring = false;
           copy.retryNanos = context.clock().nanos() + (head.equals(copy.applied) ? LATE_NANOS : 0);
           copy.queued = head;
