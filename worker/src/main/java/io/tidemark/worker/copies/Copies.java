@@ -36,6 +36,9 @@ public final class Copies {
   /** Past this, copies that no commit waits for fall behind rather than fill the memory. */
   private static final long MAX_UNSYNCED_BYTES = 256 << 20;
 
+  /** They wait on the heap, which on a small node is not much larger than the store's budget. */
+  private static final int STORE_BYTES_PER_UNSYNCED_BYTE = 8;
+
   /** How long a delta may trail its commit before it counts as lost. */
   private static final long LATE_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -113,10 +116,14 @@ public final class Copies {
 
   /** Takes deltas from their leader. */
   public void receive(List<Delta> deltas) {
+    long room =
+        Math.min(
+            MAX_UNSYNCED_BYTES,
+            context.store().memoryBudgetBytes() / STORE_BYTES_PER_UNSYNCED_BYTE);
     List<Copy> touched = new ArrayList<>();
     for (Delta delta : deltas) {
       Copy copy = copies.get(delta.shard());
-      if (copy != null && (unsyncedBytes < MAX_UNSYNCED_BYTES || isInSync(copy))) {
+      if (copy != null && (unsyncedBytes < room || isInSync(copy))) {
         copy.early.put(delta.stamp().epoch(), delta);
         touched.add(copy);
       }
