@@ -9,25 +9,42 @@ epoch, and a quiet topic would finish long before a busy one, so that sold items
 
 Credits on each hop, as first planned, bound queues but not epochs. Here rows wait at their receiver
 until the barrier anyway, so one bound does for both: each lane's events in an epoch, times the three
-epochs in flight. The leader lowers that budget by a quarter when sealing an epoch takes over 400 ms,
-and raises it by half when it was used up.
+epochs in flight. The leader lowers that budget when an epoch's work takes over 400 ms, and raises it
+by half when it was used up quickly.
 
 It measures until the seal and not until the commit. Otherwise a slow fsync, which smaller epochs do
-not cure, would shrink the budget to nothing. A target of 800 ms made no clear difference in three
-faults each at the standard load.
+not cure, would shrink the budget to nothing. It leaves out the wait behind earlier epochs too. With
+that wait included, one slow epoch and the two small ones behind it took the budget from 152,000 to
+16,000, for the lane that was trying to catch up.
+
+While events trail by more than 3 s, epochs are twice as long, since freshness is lost anyway and a
+longer epoch writes fewer rows for each event. I did not measure that apart from the other changes.
 
 ## Time
 
 Each plan has a horizon: the oldest unread record time among the sources that meet in a view, plus a
-window. Options for the window, none measured against another:
+window. A source that is paused, stopped or unreachable is left out, so a dead broker stalls no other
+source. There is no horizon while nobody is behind, or a producer whose clock is a day ahead would wait
+a day. A fixed window would take weeks over a sparse year.
 
-| Window | Trouble |
-| --- | --- |
-| fixed, 1 s | A sparse year of history takes weeks. |
-| none while live | Needed: a producer whose clock is a day ahead would otherwise wait a day. |
-| **doubles when all readers reach the horizon, halves when they fall far short** | The cut is exact when the horizon binds, and within the window when the budget does. |
+The window decided the rate of a replay, which I had expected the budget to do. A trace of each epoch's
+events by worker showed it. These are replays at the standard load with one worker killed, one run each,
+in million events a second on top of the live load. The machines' speeds vary, and the last row also has
+cheaper reads and scans, so the rows do not isolate the window.
 
-A source that is paused, stopped or unreachable is left out, so a dead broker stalls no other source.
+| Window | Epochs | Backlog | Rate | Longest gap | What the trace showed |
+| --- | --- | --- | --- | --- | --- |
+| Doubles when reached, halves when far off (7eb8d8c) | 200 ms | 200M | 2.2 | not read | The busiest lanes were 80% busy. |
+| The same, on slower machines | 400 ms | 80M | 1.6 | 1.75 s | The horizon went back and forth by 2 s. Five of six workers read nothing in every third epoch. |
+| Three times the best recent epoch, shrinking by an eighth | 400 ms | 100M | 1.7 | 2.33 s | A lane with only one source left covered 4.5 s at once. The window jumped to 12 s, and all lanes filled their budgets together. |
+| **A running mean of twice an epoch's progress**, with the oldest source read first (87d9a2d) | 400 ms | 200M | 3.9 | 0.92 s | |
+
+Three epochs' worth also let a quiet source run further ahead than the simulation allows. The window
+still doubles if it binds twice running, for sparse history.
+
+Lanes used to take equal batches from each source. Carts are half of all events and got a third of the
+budget, so after a failover the lag went on rising for two epochs. Sources that share a horizon now give
+their turns to the one that is furthest behind.
 
 ## A log that changes under us
 
