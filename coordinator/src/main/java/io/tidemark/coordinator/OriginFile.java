@@ -9,15 +9,20 @@ import java.util.Optional;
 public final class OriginFile {
   private static final String NAME = "origin";
 
+  private static final int FORMAT = 1;
+
+  /** The file's contents. */
+  record Saved(int format, Origin origin) {}
+
   private OriginFile() {}
 
   public static void write(Disk disk, Origin origin) {
-    disk.replace(NAME, Codec.encode(origin));
+    disk.replace(NAME, Codec.encode(new Saved(FORMAT, origin)));
   }
 
   static Optional<Origin> read(Disk disk) {
     return disk.list().contains(NAME)
-        ? Optional.of(Codec.decode(disk.readAll(NAME), Origin.class))
+        ? Optional.of(Codec.decode(disk.readAll(NAME), Saved.class).origin())
         : Optional.empty();
   }
 }

@@ -5,6 +5,8 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 import io.tidemark.protocol.Role;
 import io.tidemark.server.node.Node;
 import java.io.Closeable;
@@ -25,6 +27,8 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class ClusterFolder {
   private static final Duration STOP_GRACE = Duration.ofSeconds(15);
+
+  private static final int FORMAT = 1;
 
   private final Path root;
   private final Path descriptionFile;
@@ -57,7 +61,11 @@ public final class ClusterFolder {
       throw new CommandFailure(root + " holds no cluster");
     }
     try {
-      return JsonMapper.shared().readValue(descriptionFile, ClusterDescription.class);
+      JsonNode json = JsonMapper.shared().readTree(descriptionFile);
+      if (json.path("format").asInt(0) != FORMAT) {
+        throw new CommandFailure("%s is not of format %d, which this release reads".formatted(descriptionFile, FORMAT));
+      }
+      return JsonMapper.shared().treeToValue(json, ClusterDescription.class);
     } catch (JacksonException e) {
       throw new CommandFailure("cannot read " + descriptionFile + ": " + e.getOriginalMessage());
     }
@@ -65,7 +73,8 @@ public final class ClusterFolder {
 
   public void describe(ClusterDescription cluster) throws IOException {
     Path draft = root.resolve("cluster.json.new");
-    byte[] json = JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsBytes(cluster);
+    ObjectNode fields = JsonMapper.shared().valueToTree(cluster);
+    byte[] json = JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsBytes(fields.put("format", FORMAT));
     Files.write(draft, json, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
     Files.move(draft, descriptionFile, StandardCopyOption.ATOMIC_MOVE);
   }
