@@ -52,7 +52,6 @@ import org.slf4j.LoggerFactory;
 
 /** Serves a cluster's SQL over the PostgreSQL protocol. */
 public final class Gateway implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
   private static final long PLANNER_STACK_BYTES = 16 << 20;
 
   /** A read that fills its buffer is followed by another, so even the smallest fits a query. */
@@ -161,9 +160,6 @@ public final class Gateway implements AutoCloseable {
       gateway.close();
       throw new UncheckedIOException(
           "cannot serve SQL on " + address, new IOException(gateway.listening.cause()));
-    }
-    if (security == null && !gateway.address().getAddress().isLoopbackAddress()) {
-      LOG.warn("SQL is served on {} without passwords or encryption", address);
     }
     return gateway;
   }

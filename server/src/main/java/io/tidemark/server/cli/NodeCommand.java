@@ -1,5 +1,7 @@
 package io.tidemark.server.cli;
 
+import java.net.InetAddress;
+import java.util.stream.Stream;
 import io.tidemark.protocol.Grid;
 import io.tidemark.protocol.Role;
 import io.tidemark.server.backup.BackupFolder;
@@ -189,6 +191,9 @@ final class NodeCommand implements Callable<Integer> {
 
   Node start() {
     NodeConfig config = config();
+    if (credentials == null) {
+ Stream.of(listen, sql, http).filter(Objects::nonNull).forEach(NodeCommand::checkIsLoopback);
+}
     if (createCluster || restore != null) {
       checkIsNew(config);
     }
@@ -234,6 +239,14 @@ final class NodeCommand implements Callable<Integer> {
           "a node has the coordinator role if and only if --coordinators names it");
     }
     return EnumSet.copyOf(roles);
+  }
+
+  private static void checkIsLoopback(HostAndPort address) {
+    InetAddress host = address.resolve().getAddress();
+    if (host == null || !host.isLoopbackAddress()) {
+      throw new CommandFailure(
+          "%s is not a loopback address, so this node needs --credentials. The command \"tidemark credentials\" creates them.".formatted(address));
+    }
   }
 
   private void checkIsNew(NodeConfig config) {

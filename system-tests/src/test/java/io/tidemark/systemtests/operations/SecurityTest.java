@@ -200,6 +200,17 @@ class SecurityTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"--listen", "--sql", "--http"})
+  void nodeWithoutCredentialsRefusesToListenBeyondLoopback(String option) {
+    Path data = dir.resolve("exposed");
+    Commands.Result result =
+        Commands.run(Commands.tidemark("node", "--name=a", "--cluster-id=c", "--coordinators=a=1", "--create-cluster", "--data-dir=" + data, option + "=0.0.0.0:" + FreePorts.range(1)));
+
+    assertThat(result.errors()).contains("needs --credentials");
+    assertThat(data).doesNotExist();
+  }
+
   private static void assertFails(String state, ThrowingCallable call) {
     assertThatThrownBy(call)
         .isInstanceOfSatisfying(
