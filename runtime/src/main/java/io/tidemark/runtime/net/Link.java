@@ -1,4 +1,7 @@
 package io.tidemark.runtime.net;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.List;
 
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
@@ -22,17 +25,19 @@ final class Link {
   private final Outbox outbox;
   private final AtomicBoolean flushDue = new AtomicBoolean();
   private final AtomicBoolean overflowing = new AtomicBoolean();
+  private final Map<Address, String> lastFailures = new HashMap<>();
+  private List<Address> addresses;
   private Address address;
   private volatile @Nullable Connection connection;
   private volatile boolean lastAttemptFailed;
   private boolean resting;
-  private String lastFailure = "";
 
-  Link(Sockets sockets, Hello hello, Address address) {
+  Link(Sockets sockets, Hello hello, List<Address> addresses) {
     Traffic traffic = Traffic.of(hello.channel());
     this.sockets = sockets;
     this.hello = hello;
-    this.address = address;
+    this.addresses = addresses;
+    address = addresses.getFirst();
     loop = sockets.nextLoop(traffic);
     outbox = new Outbox(traffic.maxWaitingBytes);
   }
@@ -53,12 +58,15 @@ final class Link {
     }
   }
 
-  /** Safe from any thread. */
-  void moveTo(Address newAddress) {
+  /** Takes the first address, and the others in turn while none answers. Safe from any thread. */
+  void moveTo(List<Address> newAddresses) {
     onLoop(() -> {
-      address = newAddress;
-      if (connection != null) {
-        connection.close("it moved to " + newAddress);
+      addresses = newAddresses;
+      if (!address.equals(addresses.getFirst())) {
+        address = addresses.getFirst();
+        if (connection != null) {
+          connection.close("it moved to " + address);
+        }
       }
     });
   }
@@ -99,12 +107,12 @@ final class Link {
       outbox.rewind();
     } else {
       outbox.clear();
+      address = addresses.get((addresses.indexOf(target) + 1) % addresses.size());
     }
     if (loop.isShuttingDown()) {
       return;
     }
-    if (!reason.equals(lastFailure)) {
-      lastFailure = reason;
+    if (!reason.equals(lastFailures.put(target, reason))) {
       (end == Connection.End.REFUSED ? LOG.atWarn() : LOG.atInfo())
           .log("No {} connection to {} at {}: {}", hello.channel(), hello.to(), target, reason);
     }

@@ -1,4 +1,6 @@
 package io.tidemark.runtime.net;
+import java.util.stream.Stream;
+import java.util.List;
 
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.socket.SocketChannel;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * which are copied once on each side, on the channel's own threads.
  */
 public final class NettyNetwork implements Network, AutoCloseable {
+  private static final int ADDRESSES_KEPT = 4;
+
   private final String protocol;
   private final String clusterId;
   private final NodeId self;
@@ -143,11 +147,13 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final class Peer {
     private final NodeId id;
     private final Map<Channel, Link> links = new ConcurrentHashMap<>();
-    private Address address;
+
+    /** The last that was heard comes first. It may be hearsay from before the node moved. */
+    private List<Address> addresses;
 
     Peer(NodeId id, Address address) {
       this.id = id;
-      this.address = address;
+      addresses = List.of(address);
     }
 
     Link link(Channel channel) {
@@ -156,9 +162,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
 
     synchronized void moveTo(Address newAddress) {
-      if (!newAddress.equals(address)) {
-        address = newAddress;
-        links.values().forEach(link -> link.moveTo(newAddress));
+      if (!newAddress.equals(addresses.getFirst())) {
+        addresses = Stream.concat(Stream.of(newAddress), addresses.stream()).distinct().limit(ADDRESSES_KEPT).toList();
+        links.values().forEach(link -> link.moveTo(addresses));
       }
     }
 
@@ -167,7 +173,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
           channel,
           _ ->
               new Link(
-                  sockets, new Hello(protocol, clusterId, self, advertised, id, channel), address));
+                  sockets, new Hello(protocol, clusterId, self, advertised, id, channel), addresses));
     }
   }
 }

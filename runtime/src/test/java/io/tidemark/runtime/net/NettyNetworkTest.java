@@ -169,6 +169,18 @@ class NettyNetworkTest {
   }
 
   @Test
+  void keepsAPeerDespiteAnOutdatedAddress() throws Exception {
+    Address outdated = bob.address();
+    NettyNetwork moved = start(BOB, ANY_PORT);
+    bob.close();
+
+    ann.introduce(BOB, moved.address().toString());
+    ann.introduce(BOB, outdated.toString());
+
+    sendUntilReceived(moved);
+  }
+
+  @Test
   void givesUpAConnectionThatFallsSilent() throws Exception {
     try (var silent = new ServerSocket(0, 5, InetAddress.getLoopbackAddress())) {
       ann.introduce(BOB, new Address("127.0.0.1", silent.getLocalPort()).toString());
