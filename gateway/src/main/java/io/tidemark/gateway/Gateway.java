@@ -47,8 +47,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Serves a cluster's SQL over the PostgreSQL protocol. */
 public final class Gateway implements AutoCloseable {

@@ -12,8 +12,8 @@ public interface Network {
   NodeId self();
 
   /**
-   * Says where a node listens, as {@code host:port}. A node that connects introduces itself. If
-   * the node does not answer there, its earlier addresses are tried too.
+   * Says where a node listens, as {@code host:port}. A node that connects introduces itself. If the
+   * node does not answer there, its earlier addresses are tried too.
    */
   void introduce(NodeId node, String address);
 

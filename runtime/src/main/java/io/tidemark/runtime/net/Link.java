@@ -1,10 +1,10 @@
 package io.tidemark.runtime.net;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
 
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -1,6 +1,4 @@
 package io.tidemark.runtime.net;
-import java.util.stream.Stream;
-import java.util.List;
 
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.socket.SocketChannel;
@@ -11,10 +9,12 @@ import io.tidemark.types.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,7 +163,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
     synchronized void moveTo(Address newAddress) {
       if (!newAddress.equals(addresses.getFirst())) {
-        addresses = Stream.concat(Stream.of(newAddress), addresses.stream()).distinct().limit(ADDRESSES_KEPT).toList();
+        addresses =
+            Stream.concat(Stream.of(newAddress), addresses.stream())
+                .distinct()
+                .limit(ADDRESSES_KEPT)
+                .toList();
         links.values().forEach(link -> link.moveTo(addresses));
       }
     }
@@ -173,7 +177,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
           channel,
           _ ->
               new Link(
-                  sockets, new Hello(protocol, clusterId, self, advertised, id, channel), addresses));
+                  sockets,
+                  new Hello(protocol, clusterId, self, advertised, id, channel),
+                  addresses));
     }
   }
 }

@@ -1,7 +1,5 @@
 package io.tidemark.server.cli;
 
-import java.net.InetAddress;
-import java.util.stream.Stream;
 import io.tidemark.protocol.Grid;
 import io.tidemark.protocol.Role;
 import io.tidemark.server.backup.BackupFolder;
@@ -13,6 +11,7 @@ import io.tidemark.server.local.CommandFailure;
 import io.tidemark.server.node.Node;
 import io.tidemark.server.node.NodeConfig;
 import io.tidemark.types.NodeId;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.Map;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -192,8 +192,8 @@ final class NodeCommand implements Callable<Integer> {
   Node start() {
     NodeConfig config = config();
     if (credentials == null) {
- Stream.of(listen, sql, http).filter(Objects::nonNull).forEach(NodeCommand::checkIsLoopback);
-}
+      Stream.of(listen, sql, http).filter(Objects::nonNull).forEach(NodeCommand::checkIsLoopback);
+    }
     if (createCluster || restore != null) {
       checkIsNew(config);
     }
@@ -245,7 +245,8 @@ final class NodeCommand implements Callable<Integer> {
     InetAddress host = address.resolve().getAddress();
     if (host == null || !host.isLoopbackAddress()) {
       throw new CommandFailure(
-          "%s is not a loopback address, so this node needs --credentials. The command \"tidemark credentials\" creates them.".formatted(address));
+          "%s is not a loopback address, so this node needs --credentials. The command \"tidemark credentials\" creates them."
+              .formatted(address));
     }
   }
 

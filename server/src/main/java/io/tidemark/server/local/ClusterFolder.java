@@ -5,8 +5,6 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 import io.tidemark.protocol.Role;
 import io.tidemark.server.node.Node;
 import java.io.Closeable;
@@ -19,7 +17,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A local cluster's folder. The description, logs and process ids lie beside the nodes' data
@@ -63,7 +63,8 @@ public final class ClusterFolder {
     try {
       JsonNode json = JsonMapper.shared().readTree(descriptionFile);
       if (json.path("format").asInt(0) != FORMAT) {
-        throw new CommandFailure("%s is not of format %d, which this release reads".formatted(descriptionFile, FORMAT));
+        throw new CommandFailure(
+            "%s is not of format %d, which this release reads".formatted(descriptionFile, FORMAT));
       }
       return JsonMapper.shared().treeToValue(json, ClusterDescription.class);
     } catch (JacksonException e) {
@@ -74,7 +75,10 @@ public final class ClusterFolder {
   public void describe(ClusterDescription cluster) throws IOException {
     Path draft = root.resolve("cluster.json.new");
     ObjectNode fields = JsonMapper.shared().valueToTree(cluster);
-    byte[] json = JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsBytes(fields.put("format", FORMAT));
+    byte[] json =
+        JsonMapper.shared()
+            .writerWithDefaultPrettyPrinter()
+            .writeValueAsBytes(fields.put("format", FORMAT));
     Files.write(draft, json, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
     Files.move(draft, descriptionFile, StandardCopyOption.ATOMIC_MOVE);
   }

@@ -6,6 +6,7 @@ import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.FreePorts;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,8 +32,12 @@ class DemoTest {
       assertThat(String.join("\n", screen)).contains("Stock", "Revenue", "Fraud");
       assertThat(Commands.run("sh", "-c", screen.getLast()).checkedOutput()).contains("(5 rows)");
 
-      List<ProcessHandle> nodes = demo.children().toList();
-      assertThat(nodes).hasSize(3);
+      List<ProcessHandle> nodes = new ArrayList<>();
+      for (String node : List.of("node1", "node2", "node3")) {
+        String pid = Files.readString(dir.resolve("pids").resolve(node + ".pid")).strip();
+        nodes.add(ProcessHandle.of(Long.parseLong(pid)).orElseThrow());
+      }
+      assertThat(nodes).allMatch(node -> node.info().arguments().isPresent());
       demo.toHandle().destroy();
       readUntil(output, "Stopped the nodes.*");
       demo.waitFor();

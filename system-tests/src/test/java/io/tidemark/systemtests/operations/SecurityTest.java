@@ -205,7 +205,15 @@ class SecurityTest {
   void nodeWithoutCredentialsRefusesToListenBeyondLoopback(String option) {
     Path data = dir.resolve("exposed");
     Commands.Result result =
-        Commands.run(Commands.tidemark("node", "--name=a", "--cluster-id=c", "--coordinators=a=1", "--create-cluster", "--data-dir=" + data, option + "=0.0.0.0:" + FreePorts.range(1)));
+        Commands.run(
+            Commands.tidemark(
+                "node",
+                "--name=a",
+                "--cluster-id=c",
+                "--coordinators=a=1",
+                "--create-cluster",
+                "--data-dir=" + data,
+                option + "=0.0.0.0:" + FreePorts.range(1)));
 
     assertThat(result.errors()).contains("needs --credentials");
     assertThat(data).doesNotExist();

@@ -4,8 +4,6 @@ import static io.tidemark.systemtests.operations.Sql.await;
 import static io.tidemark.systemtests.operations.Sql.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.regex.Pattern;
-import tools.jackson.databind.json.JsonMapper;
 import io.tidemark.systemtests.recovery.Rows;
 import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.FreePorts;
@@ -17,6 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,24 +23,28 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Opens the clusters and backups that releases have stored. {@code -Dstore=VERSION} adds this build's.
- * An archive that has been released is never changed.
+ * Opens the clusters and backups that releases have stored. {@code -Dstore=VERSION} adds this
+ * build's. An archive that has been released is never changed.
  */
 @Timeout(180)
 class StoredClustersTest {
   private static final Path STORED = Commands.home().resolve("system-tests/stored");
-  private static final LocalCluster.Options OPTIONS = new LocalCluster.Options(3, 0, "1g", 4, "", "");
+  private static final LocalCluster.Options OPTIONS =
+      new LocalCluster.Options(3, 0, "1g", 4, "", "");
   private static final Pattern PORT = Pattern.compile("(?<=basePort\" : |127\\.0\\.0\\.1:)\\d+");
   private static final String ORDERS = "SELECT sum(orders) FROM by_seller";
 
   /** Views over the table {@code t}, with every kind of state. */
   private static final Map<String, String> VIEWS =
       Map.of(
-          "sums", "SELECT id % 7 AS k, count(DISTINCT name), sum(price), avg(weight), min(name), max(at) FROM t GROUP BY 1",
+          "sums",
+              "SELECT id % 7 AS k, count(DISTINCT name), sum(price), avg(weight), min(name), max(at) FROM t GROUP BY 1",
           "joined", "SELECT a.id, b.name FROM t AS a LEFT JOIN t AS b ON a.id = b.id * 2",
-          "lonely", "SELECT id FROM t WHERE NOT EXISTS (SELECT 1 FROM t AS u WHERE u.id = t.id + 1)",
+          "lonely",
+              "SELECT id FROM t WHERE NOT EXISTS (SELECT 1 FROM t AS u WHERE u.id = t.id + 1)",
           "top", "SELECT id, price FROM t ORDER BY price DESC, id LIMIT 5",
           "recent", "SELECT id FROM t WHERE at > now() - INTERVAL '100000 days'");
 
@@ -61,12 +64,18 @@ class StoredClustersTest {
     Path description = dir.resolve("cluster/cluster.json");
     String stored = Files.readString(description);
     int shift = port - JsonMapper.shared().readTree(stored).get("basePort").asInt();
-    Files.writeString(description, PORT.matcher(stored).replaceAll(found -> "" + (Integer.parseInt(found.group()) + shift)));
+    Files.writeString(
+        description,
+        PORT.matcher(stored).replaceAll(found -> "" + (Integer.parseInt(found.group()) + shift)));
 
-    try (LocalCluster cluster = LocalCluster.start(dir.resolve("cluster"), new LocalCluster.Options(3, port, "1g", 4, "", ""))) {
+    try (LocalCluster cluster =
+        LocalCluster.start(
+            dir.resolve("cluster"), new LocalCluster.Options(3, port, "1g", 4, "", ""))) {
       check(cluster);
     }
-    try (LocalCluster cluster = LocalCluster.start(dir.resolve("restored"), OPTIONS, Map.of(), "--restore=" + dir.resolve("backup"))) {
+    try (LocalCluster cluster =
+        LocalCluster.start(
+            dir.resolve("restored"), OPTIONS, Map.of(), "--restore=" + dir.resolve("backup"))) {
       check(cluster);
     }
   }
@@ -76,7 +85,9 @@ class StoredClustersTest {
   void store() throws Exception {
     try (LocalCluster cluster = LocalCluster.start(dir.resolve("cluster"), OPTIONS);
         Connection sql = cluster.connect(0)) {
-      run(sql, """
+      run(
+          sql,
+          """
           CREATE TABLE t (id BIGINT PRIMARY KEY, name TEXT, price NUMERIC(8, 2), weight NUMERIC, at TIMESTAMPTZ);
           CREATE INDEX ON t (name);
           CREATE USER reader PASSWORD 'stored';
@@ -92,11 +103,26 @@ class StoredClustersTest {
       }
       await(sql, ORDERS, "500");
       Files.writeString(dir.resolve("rows.txt"), contents(sql));
-      Commands.run(Commands.tidemark("backup", "--gateway=" + cluster.sqlPort(0), "--dir=" + dir.resolve("backup"))).checkedOutput();
+      Commands.run(
+              Commands.tidemark(
+                  "backup", "--gateway=" + cluster.sqlPort(0), "--dir=" + dir.resolve("backup")))
+          .checkedOutput();
       cluster.killAll();
     }
     Path archive = Files.createDirectories(STORED).resolve(System.getProperty("store") + ".tar.gz");
-    Commands.run("tar", "-czf", archive.toString(), "-C", dir.toString(), "rows.txt", "backup", "cluster/cluster.json", "cluster/node1", "cluster/node2", "cluster/node3").checkedOutput();
+    Commands.run(
+            "tar",
+            "-czf",
+            archive.toString(),
+            "-C",
+            dir.toString(),
+            "rows.txt",
+            "backup",
+            "cluster/cluster.json",
+            "cluster/node1",
+            "cluster/node2",
+            "cluster/node3")
+        .checkedOutput();
   }
 
   private void check(LocalCluster cluster) throws Exception {
@@ -105,7 +131,9 @@ class StoredClustersTest {
       run(sql, "DELETE FROM t WHERE price > 80 OR id % 5 = 0");
       run(sql, "UPDATE t SET name = 'name 3', price = price + 1 WHERE id < 30");
       for (var view : VIEWS.entrySet()) {
-        assertThat(Rows.of(sql, "TABLE " + view.getKey())).isNotEmpty().isEqualTo(Rows.of(sql, view.getValue()));
+        assertThat(Rows.of(sql, "TABLE " + view.getKey()))
+            .isNotEmpty()
+            .isEqualTo(Rows.of(sql, view.getValue()));
       }
       assertThat(run(sql, ORDERS)).isEqualTo("500");
     }
@@ -113,7 +141,12 @@ class StoredClustersTest {
 
   private static String contents(Connection sql) throws SQLException {
     StringBuilder all = new StringBuilder();
-    for (String relation : Stream.concat(VIEWS.keySet().stream(), Stream.of("t", "t WHERE name = 'name 3'", "by_seller", "tidemark.source_offsets")).sorted().toList()) {
+    for (String relation :
+        Stream.concat(
+                VIEWS.keySet().stream(),
+                Stream.of("t", "t WHERE name = 'name 3'", "by_seller", "tidemark.source_offsets"))
+            .sorted()
+            .toList()) {
       all.append(relation).append(Rows.of(sql, "SELECT * FROM " + relation)).append('\n');
     }
     return all.append(Rows.of(sql, "SELECT name FROM tidemark.users")).toString();
