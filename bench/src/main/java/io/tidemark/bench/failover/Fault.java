@@ -1,26 +1,34 @@
 package io.tidemark.bench.failover;
 
+import io.tidemark.bench.load.Folders;
 import io.tidemark.testkit.LocalCluster;
 import java.time.Duration;
 
 /** What the benchmark can do to a node that it started itself. */
-enum Fault {
+public enum Fault {
   KILL,
   TERM,
-  PAUSE;
+  PAUSE,
+
+  /** A kill that takes the disk with it. */
+  WIPE;
 
   /** Takes the node away, and brings it back after the time. */
-  void inflict(LocalCluster cluster, int node, Duration away) throws InterruptedException {
+  public void inflict(LocalCluster cluster, int node, Duration away) throws InterruptedException {
     switch (this) {
       case KILL -> cluster.kill(node);
       case TERM -> cluster.stop(node);
       case PAUSE -> cluster.pause(node);
+      case WIPE -> {
+        cluster.kill(node);
+        Folders.delete(cluster.members().get(node).dataDir(), _ -> true);
+      }
     }
     try {
       Thread.sleep(away);
     } finally {
       switch (this) {
-        case KILL, TERM -> cluster.restart();
+        case KILL, TERM, WIPE -> cluster.restart();
         case PAUSE -> cluster.resume(node);
       }
     }

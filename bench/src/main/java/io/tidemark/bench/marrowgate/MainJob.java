@@ -81,6 +81,10 @@ public final class MainJob {
     return load.beside;
   }
 
+  public long seed() {
+    return load.seed;
+  }
+
   public long rate() {
     return load.rate;
   }

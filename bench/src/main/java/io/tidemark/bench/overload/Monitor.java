@@ -153,6 +153,7 @@ final class Monitor implements Scenario {
                 .mapToLong(pid -> Usage.of(List.of(pid), List.of()).memoryBytes())
                 .max()
                 .orElse(stored.memoryBytes()),
+            pids().stream().mapToLong(Usage::openFiles).max().orElse(0),
             stored));
   }
 

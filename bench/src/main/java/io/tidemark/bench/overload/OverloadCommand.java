@@ -41,7 +41,7 @@ public final class OverloadCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "SCENARIO",
       description =
-          "replay, hot-key, hot-shard, slow-node, spike, all-at-once, flood, pins or reprocess.")
+          "replay, hot-key, hot-shard, slow-node, spike, all-at-once, flood, pins, reprocess or soak.")
   private String name = "";
 
   @Option(names = "--plot", paramLabel = "FILE", description = "Default: SCENARIO.svg.")
@@ -147,6 +147,7 @@ public final class OverloadCommand implements Callable<Integer> {
           case "flood" -> flood();
           case "pins" -> pins();
           case "reprocess" -> reprocess();
+          case "soak" -> soak();
           default -> null;
         };
     job.require(script != null, "there is no scenario " + name);
@@ -220,6 +221,15 @@ public final class OverloadCommand implements Callable<Integer> {
         (long) kills.size() * roundSeconds,
         (timeline, _) -> reprocess.judge(timeline),
         List.of(reprocess));
+  }
+
+  private Script soak() {
+    job.require(job.isLocal(), "soak cannot reach the nodes of a cluster named by --gateways");
+    Duration length = Duration.ofSeconds(job.seconds() - CALM_SECONDS);
+    job.require(
+        length.compareTo(Soak.SHORTEST) >= 0, "soak needs more --seconds; an hour is usual");
+    Soak soak = new Soak(length, job.seed());
+    return new Script(length.toSeconds(), soak::judge, List.of(soak));
   }
 
   private Script pins() {

@@ -50,6 +50,9 @@ final class Plot {
         line("refused", p -> p.refused() / 1e3),
         line("failed", p -> p.failed() / 1e3));
     panel(line("memory of one node, GiB", p -> p.memoryBytes() / GIB));
+    if (points.getFirst().openFiles() > 0) {
+      panel(line("open files and sockets of one node", Point::openFiles));
+    }
     panel(
         line("disk of all nodes, GiB", p -> p.stored().diskBytes() / GIB),
         line("live rows", p -> p.stored().liveBytes() / GIB));

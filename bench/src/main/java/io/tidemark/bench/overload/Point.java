@@ -14,6 +14,7 @@ import org.HdrHistogram.Histogram;
  * @param refused how many queries got 53000
  * @param failed how many got any other error
  * @param memoryBytes resident in the largest node, or in the largest store if the nodes are remote
+ * @param openFiles the most that one local node has, sockets included
  */
 record Point(
     Second worst,
@@ -22,9 +23,10 @@ record Point(
     long refused,
     long failed,
     long memoryBytes,
+    long openFiles,
     StorageWatcher.Stored stored) {
   static final String CSV_HEADER =
-      "unix_ms,stall_ms,lag_ms,events,answered,p99_us,refused,failed,memory_bytes,disk_bytes";
+      "unix_ms,stall_ms,lag_ms,events,answered,p99_us,refused,failed,memory_bytes,open_files,disk_bytes";
 
   String csv() {
     return LongStream.of(
@@ -37,6 +39,7 @@ record Point(
             refused,
             failed,
             memoryBytes,
+            openFiles,
             stored.diskBytes())
         .mapToObj(Long::toString)
         .collect(Collectors.joining(","));

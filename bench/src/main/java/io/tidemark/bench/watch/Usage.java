@@ -1,5 +1,6 @@
 package io.tidemark.bench.watch;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileVisitResult;
@@ -33,6 +34,12 @@ public record Usage(double cpuSeconds, long memoryBytes, long writtenBytes, long
     }
     long diskBytes = folders.stream().mapToLong(Usage::sizeOf).sum();
     return new Usage(cpuSeconds, memoryBytes, writtenBytes, diskBytes);
+  }
+
+  /** Returns how many descriptors a process has open, or 0 if it has ended. */
+  public static long openFiles(long pid) {
+    String[] open = new File("/proc/" + pid + "/fd").list();
+    return open == null ? 0 : open.length;
   }
 
   /** Returns the first word after a name in one of a process's files under /proc. */
