@@ -106,7 +106,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--machine",
-      description = "Copies of a shard go on different machines. Default: the node's name.")
+      description = "Copies of a shard go on different machines. Default: the host in --advertise.")
   @Nullable String machine;
 
   @Option(
@@ -210,17 +210,18 @@ final class NodeCommand implements Callable<Integer> {
     NodeId id = new NodeId(name);
     SortedMap<NodeId, String> addresses = new TreeMap<>();
     coordinators.forEach((coordinator, address) -> addresses.put(coordinator, address.toString()));
+    HostAndPort advertised = Objects.requireNonNullElse(advertise, listen);
     return new NodeConfig(
         id,
         clusterId,
         checkedRoles(addresses.containsKey(id)),
         dataDir.toAbsolutePath(),
         listen.toString(),
-        Objects.requireNonNullElse(advertise, listen).toString(),
+        advertised.toString(),
         sql.resolve(),
         addresses,
         lostCoordinators,
-        Objects.requireNonNullElse(machine, name),
+        Objects.requireNonNullElse(machine, advertised.host()),
         zone,
         lanes,
         memoryBytes,
