@@ -1,6 +1,7 @@
 package io.tidemark.checker.checks;
 
 import io.tidemark.checker.history.Entry;
+import io.tidemark.checker.history.Entry.Mode;
 import io.tidemark.checker.history.Entry.Read;
 import io.tidemark.checker.history.History;
 import io.tidemark.checker.model.Replay;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Compares answers with an independent computation. */
@@ -46,14 +48,23 @@ final class Contents {
     }
   }
 
+  /** An upsert source holds each key's last record before its epoch's offsets. */
+  static void upserts(History history, Finding finding) {
+    compare(history, finding, Query.UPSERTS, Query.UPSERT_GROUPS);
+  }
+
   /** From the first epoch that shows it, a new view is complete. */
   static void newViews(History history, Finding finding) {
     compare(history, finding, Query.NEW_VIEW);
   }
 
-  private static void compare(History history, Finding finding, Query... queries) {
+  static void compare(History history, Finding finding, Query... queries) {
+    compare(history, finding, read -> read.mode() != Mode.SUBSCRIBED, queries);
+  }
+
+  static void compare(History history, Finding finding, Predicate<Read> wanted, Query... queries) {
     Replay replay = new Replay(history);
-    for (Read read : history.answersByEpoch(queries)) {
+    for (Read read : history.answersByEpoch(queries).stream().filter(wanted).toList()) {
       replay
           .answer(read.knownEpoch(), read.query(), read.argument())
           .ifPresent(right ->

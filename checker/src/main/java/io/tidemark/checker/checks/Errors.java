@@ -6,6 +6,7 @@ import io.tidemark.checker.history.Entry;
 import io.tidemark.checker.history.Entry.Mode;
 import io.tidemark.checker.history.Entry.Read;
 import io.tidemark.checker.history.Entry.Release;
+import io.tidemark.checker.history.Entry.Replace;
 import io.tidemark.checker.history.Entry.Request;
 import io.tidemark.checker.history.History;
 import io.tidemark.checker.schema.Change;
@@ -45,6 +46,23 @@ final class Errors {
     }
   }
 
+  /** While an operator changes the nodes, clients of the other gateways meet no failure. */
+  static void noneInPlannedChanges(History history, Finding finding) {
+    for (Request request : history.all(Request.class).toList()) {
+      Call call = request.call();
+      if (history.onlyPlannedDuring(call)
+          && history
+              .faultsDuring(call)
+              .noneMatch(fault -> fault.gateways().contains(call.gateway()))) {
+        boolean askedForFreshness = request instanceof Read read && read.mode() == Mode.FRESH;
+        finding.expect(
+            askedForFreshness || !(call.failedWith("57P03") || call.failedWith("40003")),
+            "a planned change failed a request",
+            request);
+      }
+    }
+  }
+
   private static boolean isAllowed(Request request, History history) {
     Call call = request.call();
     if (call.lostConnection()) {
@@ -54,20 +72,39 @@ final class Errors {
     }
     return switch (call.code()) {
       case "", "53000" -> true;
+      case Call.SHUT_DOWN ->
+          history.faults().stream()
+              .anyMatch(fault ->
+                  fault.start() < call.end()
+                      && fault.gateways().contains(call.gateway())
+                      && stopsNodes(fault));
+      case "57014" -> request instanceof Replace replace && replace.impatient();
+      case "55006" -> meetsAnotherReplacement(request, history);
       case "57P03" ->
           history.faultsDuring(call).findAny().isPresent() || Progress.isWarmingUp(call, history);
       case "40003" ->
           !(request instanceof Read) && history.faultsDuring(call).findAny().isPresent();
       case "40001" ->
-          request instanceof Entry.Write write
-              && (write.change() instanceof Change.Transfer
-                  || write.change() instanceof Change.Delete);
+          meetsAnotherReplacement(request, history)
+              || (request instanceof Entry.Write write
+                  && (write.change() instanceof Change.Transfer
+                      || write.change() instanceof Change.Delete));
       case Call.NOT_PINNED -> request instanceof Read || request instanceof Release;
       case Call.NO_SUCH_TABLE ->
           request instanceof Entry.DropView
               || (request instanceof Read read && read.query() == Query.NEW_VIEW);
       default -> false;
     };
+  }
+
+  private static boolean stopsNodes(Entry.Fault fault) {
+    return fault.name().equals("restart")
+        || fault.name().startsWith("replace")
+        || fault.name().equals("unlisted");
+  }
+
+  private static boolean meetsAnotherReplacement(Request request, History history) {
+    return request instanceof Replace replace && Replacements.mayMeetAnother(replace, history);
   }
 
   /** An idle client learns only at its next request that its gateway was killed long ago. */

@@ -19,6 +19,8 @@ final class Progress {
 
   private static final long RECOVERY_LIMIT = 30 * Clock.SECOND;
 
+  private static final long HUNG = 55 * Clock.SECOND;
+
   private Progress() {}
 
   static boolean isWarmingUp(Call call, History history) {
@@ -32,6 +34,16 @@ final class Progress {
       if (read.mode() == Mode.LATEST
           && !isWarmingUp(read.call(), history)
           && history.faultsDuring(read.call()).findAny().isEmpty()) {
+        expectFresh(log, read, finding);
+      }
+    }
+  }
+
+  /** The same holds while an operator changes the nodes. */
+  static void freshnessInPlannedChanges(History history, Finding finding) {
+    KafkaLog log = new KafkaLog(history);
+    for (Read read : history.answers(Query.OFFSETS)) {
+      if (read.mode() == Mode.LATEST && history.onlyPlannedDuring(read.call())) {
         expectFresh(log, read, finding);
       }
     }
@@ -52,6 +64,7 @@ final class Progress {
     history
         .all(Entry.Breakdown.class)
         .forEach(breakdown -> finding.expect(false, Clock.text(breakdown.time()), breakdown));
+    expectNoHungReads(history, finding);
     KafkaLog log = new KafkaLog(history);
     List<Read> offsets =
         history.answers(Query.OFFSETS).stream().filter(read -> read.mode() == Mode.LATEST).toList();
@@ -85,6 +98,18 @@ final class Progress {
           history.answers(Query.COUNTERS).stream()
               .anyMatch(read -> read.call().gateway() == gateway && read.since() >= finish),
           "the last audit failed on gateway " + gateway);
+    }
+  }
+
+  private static void expectNoHungReads(History history, Finding finding) {
+    for (Read read : history.all(Read.class).filter(r -> r.call().duration() > HUNG).toList()) {
+      finding.expect(
+          history
+              .faultsDuring(read.call())
+              .anyMatch(
+                  fault -> fault.silent() && fault.gateways().contains(read.call().gateway())),
+          "a read got no answer",
+          read);
     }
   }
 

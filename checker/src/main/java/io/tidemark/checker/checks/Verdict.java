@@ -1,6 +1,8 @@
 package io.tidemark.checker.checks;
 
+import io.tidemark.checker.history.Entry;
 import io.tidemark.checker.history.History;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
@@ -8,21 +10,34 @@ import java.util.stream.Collectors;
 /** A history's findings, one for each promise. */
 public record Verdict(List<Finding> findings) {
   public static Verdict of(History history) {
-    return new Verdict(
-        List.of(
-            check("Exactly once", history, Contents::exactlyOnce),
-            check("One epoch", history, Epochs::oneEpoch),
-            check("Epochs rise", history, Epochs::rise),
-            check("Durable writes", history, Writes::durable),
-            check("No lost updates", history, Writes::noLostUpdates),
-            check("Atomic writes", history, Contents::atomicWrites),
-            check("Atomic new views", history, Contents::newViews),
-            check("Durable DDL", history, Definitions::durable),
-            check("Pins", history, Errors::pins),
-            check("Allowed errors", history, Errors::allowed),
-            check("Freshness", history, Progress::freshness),
-            check("Staleness limit", history, Progress::stalenessLimit),
-            check("Recovery", history, Progress::recovery)));
+    List<Finding> findings =
+        new ArrayList<>(
+            List.of(
+                check("Exactly once", history, Contents::exactlyOnce),
+                check("One epoch", history, Epochs::oneEpoch),
+                check("Epochs rise", history, Epochs::rise),
+                check("Durable writes", history, Writes::durable),
+                check("No lost updates", history, Writes::noLostUpdates),
+                check("Atomic writes", history, Contents::atomicWrites),
+                check("Atomic new views", history, Contents::newViews),
+                check("Atomic replacements", history, Replacements::atomic),
+                check("Upserts", history, Contents::upserts),
+                check("Subscriptions", history, Subscriptions::exact),
+                check("Durable DDL", history, Definitions::durable),
+                check("Pins", history, Errors::pins),
+                check("Allowed errors", history, Errors::allowed),
+                check("Freshness", history, Progress::freshness),
+                check("Staleness limit", history, Progress::stalenessLimit),
+                check("Recovery", history, Progress::recovery)));
+    if (history.faults().stream().anyMatch(Entry.Fault::planned)) {
+      findings.add(
+          check(
+              "Planned changes",
+              history,
+              Errors::noneInPlannedChanges,
+              Progress::freshnessInPlannedChanges));
+    }
+    return new Verdict(List.copyOf(findings));
   }
 
   public List<String> broken() {
@@ -37,10 +52,13 @@ public record Verdict(List<Finding> findings) {
     return findings.stream().map(Finding::toString).collect(Collectors.joining());
   }
 
+  @SafeVarargs
   private static Finding check(
-      String promise, History history, BiConsumer<History, Finding> check) {
+      String promise, History history, BiConsumer<History, Finding>... checks) {
     Finding finding = new Finding(promise);
-    check.accept(history, finding);
+    for (BiConsumer<History, Finding> check : checks) {
+      check.accept(history, finding);
+    }
     return finding;
   }
 }

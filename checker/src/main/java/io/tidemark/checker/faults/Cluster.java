@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,15 +25,19 @@ public final class Cluster implements AutoCloseable {
   private final Layout layout;
   private final Path dir;
   private final int basePort;
-  private final List<Node> nodes = new ArrayList<>();
+  private final List<Node> nodes = new CopyOnWriteArrayList<>();
   private final Network network = new Network(() -> nodes.stream().map(Node::pid).toList());
   private final Thread killAtExit = new Thread(() -> Node.kill(nodes));
   private final KafkaBroker broker;
+  private final String clusterId = UUID.randomUUID().toString();
+  private final @Nullable Path faketime;
+  private int spares;
 
-  private Cluster(Path dir, Layout layout) {
+  private Cluster(Path dir, Layout layout, @Nullable Path faketime) {
+    this.faketime = faketime;
     this.layout = layout;
     this.dir = dir;
-    int nodePorts = PORTS_PER_NODE * layout.nodes;
+    int nodePorts = PORTS_PER_NODE * (layout.nodes + 1);
     basePort = layout.basePort > 0 ? layout.basePort : FreePorts.range(nodePorts + 2);
     int kafkaPort = basePort + nodePorts;
     broker =
@@ -56,9 +61,9 @@ public final class Cluster implements AutoCloseable {
                     new IllegalArgumentException(
                         "the clock fault needs libfaketime; install it, or leave clock out of --kinds"))
             : null;
-    Cluster cluster = new Cluster(dir.toAbsolutePath(), layout);
+    Cluster cluster = new Cluster(dir.toAbsolutePath(), layout, faketime);
     try {
-      cluster.createNodes(faketime);
+      cluster.createNodes();
       return cluster;
     } catch (IOException | RuntimeException e) {
       cluster.close();
@@ -76,6 +81,20 @@ public final class Cluster implements AutoCloseable {
 
   List<Node> nodes() {
     return nodes;
+  }
+
+  /** Starts a further worker under a new name. It is the last of the nodes until it is dropped. */
+  Node startSpare() throws IOException {
+    Node spare =
+        new Node("spare" + ++spares, dir, arguments(layout.nodes, "--roles=worker"), faketime);
+    nodes.add(spare);
+    spare.start();
+    return spare;
+  }
+
+  void drop(Node spare) throws IOException {
+    nodes.remove(spare);
+    spare.disk().wipe();
   }
 
   Network network() {
@@ -103,26 +122,34 @@ public final class Cluster implements AutoCloseable {
     }
   }
 
-  private void createNodes(@Nullable Path faketime) throws IOException {
+  private List<String> arguments(int node, String role) {
     String coordinators =
         IntStream.range(0, COORDINATORS)
-            .mapToObj(node -> name(node) + "=" + HOST + advertisedPort(node))
+            .mapToObj(other -> name(other) + "=" + HOST + advertisedPort(other))
             .collect(Collectors.joining(","));
-    String clusterId = UUID.randomUUID().toString();
-    for (int node = 0; node < layout.nodes; node++) {
-      List<String> arguments =
-          List.of(
-              "--cluster-id=" + clusterId,
-              "--coordinators=" + coordinators,
-              "--sql=" + sqlPort(node),
-              "--listen=" + listeningPort(node),
-              "--advertise=" + HOST + advertisedPort(node),
-              "--memory=" + layout.memory,
-              "--shards=" + layout.shards,
-              "--workers=" + layout.nodes,
-              "--lanes=2");
-      nodes.add(new Node(name(node), dir, arguments, faketime));
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                role,
+                "--cluster-id=" + clusterId,
+                "--coordinators=" + coordinators,
+                "--listen=" + listeningPort(node),
+                "--advertise=" + HOST + advertisedPort(node),
+                "--memory=" + layout.memory,
+                "--shards=" + layout.shards,
+                "--workers=" + layout.nodes,
+                "--lanes=2"));
+    if (layout.groupedFrom > 0) {
+      arguments.add("--grouped-from=" + layout.groupedFrom);
     }
+    return arguments;
+  }
+
+  private void createNodes() throws IOException {
+    for (int node = 0; node < layout.nodes; node++) {
+      nodes.add(new Node(name(node), dir, arguments(node, "--sql=" + sqlPort(node)), faketime));
+    }
+    network.forward(layout.nodes, advertisedPort(layout.nodes), listeningPort(layout.nodes));
     for (int node = 0; node < layout.nodes; node++) {
       network.forward(node, advertisedPort(node), listeningPort(node));
       nodes

@@ -126,7 +126,11 @@ final class Disruption {
     undo.add(() -> cluster.network().remove(obstacle, lose));
   }
 
-  private Node hit(int node, String what) {
+  void note(String what) {
+    notes.add(what);
+  }
+
+  Node hit(int node, String what) {
     Node victim = cluster.nodes().get(node);
     hit.add(node);
     notes.add(what + " " + victim.name());

@@ -32,7 +32,22 @@ public enum FaultKind {
    * Two coordinators commit without the third. One of them then forgets, and is left with the
    * third: a majority that knows nothing of those commits.
    */
-  FORGETFUL_MAJORITY;
+  FORGETFUL_MAJORITY,
+  /** SIGTERM and a new start, for each node in turn. Each is recorded as a {@code restart}. */
+  ROLLING_RESTART,
+  /** A worker joins, takes copies and is removed. */
+  JOIN,
+  DRAIN,
+  /** A new node takes an old one's place, and then gives it back. */
+  REPLACE,
+  /** The same, after the old one was killed. It returns with an empty disk. */
+  REPLACE_DEAD,
+  SET_COORDINATORS,
+  /** In these, some node fails during each of the operator's commands. */
+  JOIN_IN_TROUBLE,
+  DRAIN_IN_TROUBLE,
+  REPLACE_IN_TROUBLE,
+  SET_COORDINATORS_IN_TROUBLE;
 
   @Override
   public String toString() {

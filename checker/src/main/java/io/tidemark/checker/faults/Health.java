@@ -13,7 +13,8 @@ import java.util.Optional;
 record Health(List<String> gateways, int shards) {
   private static final int COPIES = 3;
 
-  private record Member(String name, String state, boolean leads, int copies, String detail) {}
+  record Member(
+      String name, String roles, String state, boolean leads, int copies, String detail) {}
 
   /** Returns what is wrong, unless every gateway finds all nodes up and all copies in sync. */
   Optional<String> complaint(boolean mustBeFresh) {
@@ -34,19 +35,29 @@ record Health(List<String> gateways, int shards) {
   }
 
   Optional<String> leader() {
-    try {
-      return members(gateways.getFirst(), false).stream()
-          .filter(Member::leads)
-          .map(Member::name)
-          .findFirst();
-    } catch (SQLException unknown) {
-      return Optional.empty();
+    return members().stream().filter(Member::leads).map(Member::name).findFirst();
+  }
+
+  /** Returns the nodes as the first gateway that answers has them, or else none. */
+  List<Member> members() {
+    for (String gateway : gateways) {
+      try {
+        return members(gateway, false);
+      } catch (SQLException down) {
+        // The next one may be up.
+      }
     }
+    return List.of();
+  }
+
+  static Connection connect(String gateway, int timeoutSeconds) throws SQLException {
+    return Logins.connect(
+        "jdbc:postgresql://" + gateway + "/tidemark?user=tidemark&socketTimeout=" + timeoutSeconds);
   }
 
   private static List<Member> members(String gateway, boolean mustBeFresh) throws SQLException {
-    String url = "jdbc:postgresql://" + gateway + "/tidemark?user=tidemark&socketTimeout=10";
-    try (Connection connection = Logins.connect(url);
+
+    try (Connection connection = connect(gateway, 10);
         Statement statement = connection.createStatement()) {
       if (mustBeFresh) {
         statement.execute("SET max_staleness = '2s'");
@@ -56,15 +67,16 @@ record Health(List<String> gateways, int shards) {
       List<Member> members = new ArrayList<>();
       try (ResultSet rows =
           statement.executeQuery(
-              "SELECT name, state, is_leader, copies_in_sync, coalesce(detail, '') FROM tidemark.nodes")) {
+              "SELECT name, roles, state, is_leader, copies_in_sync, coalesce(detail, '') FROM tidemark.nodes")) {
         while (rows.next()) {
           members.add(
               new Member(
                   rows.getString(1),
                   rows.getString(2),
-                  rows.getBoolean(3),
-                  rows.getInt(4),
-                  rows.getString(5)));
+                  rows.getString(3),
+                  rows.getBoolean(4),
+                  rows.getInt(5),
+                  rows.getString(6)));
         }
       }
       return members;

@@ -25,6 +25,10 @@ public final class Injector {
   private static final long WARM_UP_MILLIS = 12_000;
   private static final long REST_MILLIS = 2000;
 
+  private interface Script {
+    void play(Scenario scenario) throws IOException;
+  }
+
   private final Cluster cluster;
   private final Random random;
   private final Consumer<Entry> history;
@@ -65,17 +69,36 @@ public final class Injector {
   }
 
   private boolean inject(FaultKind kind) throws IOException {
+    if (kind != FaultKind.ROLLING_RESTART) {
+      return inject(kind.toString(), scenario -> scenario.play(kind));
+    }
+    boolean healthy = true;
+    for (int node = 0; healthy && node < cluster.nodes().size(); node++) {
+      int next = node;
+      healthy = inject("restart", scenario -> scenario.play(kind, next));
+    }
+    return healthy;
+  }
+
+  private boolean inject(String kind, Script script) throws IOException {
     restartCrashedNodes();
     List<String> names = cluster.nodes().stream().map(Node::name).toList();
     int leader = cluster.health().leader().map(names::indexOf).orElse(0);
     long start = Clock.now();
-    Disruption disruption = new Scenario(cluster, new Random(random.nextLong()), leader).play(kind);
+    Scenario scenario = new Scenario(cluster, new Random(random.nextLong()), leader);
+    Disruption disruption = scenario.disruption();
+    boolean played = true;
+    try {
+      script.play(scenario);
+    } catch (StuckException e) {
+      breakdown(kind + ": " + e.getMessage());
+      played = false;
+    }
     long healed = Clock.now();
-    boolean recovered = awaitHealth();
+    boolean recovered = played && awaitHealth();
     String detail = disruption.detail() + "; " + names.get(leader) + " led";
     history.accept(
-        new Entry.Fault(
-            kind.toString(), disruption.nodesHit(), start, healed, Clock.now(), detail));
+        new Entry.Fault(kind, disruption.nodesHit(), start, healed, Clock.now(), detail));
     LOG.info(
         "{} {}: {}; waited {} for health",
         Clock.text(start),

@@ -20,8 +20,14 @@ public final class Layout {
   String memory = "1g";
 
   @Option(
+      names = "--grouped-from",
+      paramLabel = "N",
+      description = "The nodes' option of this name. Default: theirs.")
+  int groupedFrom;
+
+  @Option(
       names = "--base-port",
       paramLabel = "P",
-      description = "All ports lie in P to P + 3 N + 1. Default: any free ones.")
+      description = "All ports lie in P to P + 3 N + 4. Default: any free ones.")
   int basePort;
 }

@@ -2,9 +2,11 @@ package io.tidemark.checker.faults;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.checker.history.Clock;
 import io.tidemark.testkit.Commands;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -66,6 +68,16 @@ final class Node {
     if (running != null && running.isAlive()) {
       Commands.run("sh", "-c", "kill -s " + signal + " " + running.pid());
     }
+  }
+
+  /** Waits for an end that was asked for, and returns the exit status if it came in time. */
+  OptionalInt awaitExit(Duration limit) {
+    Clock.await(limit, () -> crashed().isPresent());
+    OptionalInt status = crashed();
+    if (status.isPresent()) {
+      process = null;
+    }
+    return status;
   }
 
   /** Sends SIGKILL to all before it waits for any. */

@@ -3,7 +3,8 @@ package io.tidemark.checker.faults;
 import io.tidemark.checker.history.Clock;
 import java.io.IOException;
 import java.util.List;
-import java.util.random.RandomGenerator;
+import java.util.Optional;
+import java.util.Random;
 import java.util.stream.IntStream;
 
 /** Plays one fault from its start to its healing. It harms at most one disk. */
@@ -20,23 +21,74 @@ final class Scenario {
       List.of(FaultKind.WIPE_DISK, FaultKind.OLD_DISK, FaultKind.DAMAGE_FILE);
 
   private final Cluster cluster;
-  private final RandomGenerator random;
+  private final Random random;
   private final int leader;
   private final Disruption disruption;
+  private final Operator calm;
+  private final Operator troubled;
 
-  Scenario(Cluster cluster, RandomGenerator random, int leader) {
+  Scenario(Cluster cluster, Random random, int leader) {
     this.cluster = cluster;
     this.random = random;
     this.leader = leader;
     disruption = new Disruption(cluster, random);
+    calm = new Operator(cluster, random, disruption, () -> {});
+    troubled = new Operator(cluster, random, disruption, this::makeTrouble);
   }
 
-  Disruption play(FaultKind kind) throws IOException {
-    begin(kind, random.nextInt(cluster.nodes().size()));
+  Disruption disruption() {
+    return disruption;
+  }
+
+  void play(FaultKind kind) throws IOException {
+    play(kind, random.nextInt(cluster.nodes().size()));
+  }
+
+  void play(FaultKind kind, int node) throws IOException {
+    switch (kind) {
+      case ROLLING_RESTART -> calm.restart(node);
+      case JOIN -> calm.join();
+      case DRAIN -> calm.drain(node);
+      case REPLACE -> calm.replace(node, false);
+      case REPLACE_DEAD -> calm.replace(node, true);
+      case SET_COORDINATORS -> calm.setCoordinators();
+      case JOIN_IN_TROUBLE -> troubled.join();
+      case DRAIN_IN_TROUBLE -> troubled.drain(node);
+      case REPLACE_IN_TROUBLE -> troubled.replace(node, false);
+      case SET_COORDINATORS_IN_TROUBLE -> troubled.setCoordinators();
+      default -> fail(kind, node);
+    }
+  }
+
+  /** Fails a running node for a while, at about the time that a command is carried out. */
+  private void makeTrouble() throws IOException {
+    List<Node> running = cluster.nodes().stream().filter(node -> node.pid() != 0).toList();
+    Optional<String> leads = cluster.health().leader().filter(_ -> random.nextBoolean());
+    Node any = running.get(random.nextInt(running.size()));
+    int victim =
+        cluster
+            .nodes()
+            .indexOf(
+                running.stream()
+                    .filter(node -> leads.equals(Optional.of(node.name())))
+                    .findFirst()
+                    .orElse(any));
+    Clock.sleepMillis(random.nextLong(random.nextBoolean() ? 200 : 2000));
+    FaultKind kind = anyOf(HARMLESS_TO_DISKS);
+    if (kind == FaultKind.KILL) {
+      disruption.kill(victim);
+    } else {
+      begin(kind, victim);
+    }
+    Clock.sleepMillis(random.nextLong(1000, 5000));
+    disruption.heal();
+  }
+
+  private void fail(FaultKind kind, int node) throws IOException {
+    begin(kind, node);
     // Longer than the 4 s within which commits should resume, so that a miss shows.
     Clock.sleepMillis(kind == FaultKind.KILL_FOR_LONG ? 25_000 : random.nextLong(4200, 5500));
     disruption.heal();
-    return disruption;
   }
 
   private void begin(FaultKind kind, int node) throws IOException {
@@ -68,6 +120,7 @@ final class Scenario {
         begin(anyOf(HARMLESS_TO_DISKS), otherThan(node));
       }
       case FORGETFUL_MAJORITY -> leaveForgetfulMajority(node % Cluster.COORDINATORS);
+      default -> throw new IllegalArgumentException(kind + " is no failure");
     }
   }
 

@@ -9,6 +9,14 @@ public record Call(int gateway, long start, long end, String code, String messag
   public static final String NOT_CONNECTED = "08001";
   public static final String NO_SUCH_TABLE = "42P01";
   public static final String NOT_PINNED = "72000";
+  public static final String SHUT_DOWN = "57P01";
+
+  /** Recorded in place of a SQLSTATE when an answer has an impossible shape. */
+  public static final String MALFORMED = "malformed";
+
+  public long duration() {
+    return end - start;
+  }
 
   public boolean succeeded() {
     return code.isEmpty();

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.checker.schema.Change;
 import io.tidemark.checker.schema.Query;
 import java.util.List;
+import java.util.Set;
 
 /** One line of a history. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
@@ -33,7 +34,9 @@ public sealed interface Entry {
     FRESH,
     /** That of the transaction's first statement. */
     TRANSACTION,
-    PINNED
+    PINNED,
+    /** What a subscription's rows added up to at a commit. Its call began at the commit before. */
+    SUBSCRIBED
   }
 
   /**
@@ -68,6 +71,9 @@ public sealed interface Entry {
 
   record DropView(Call call, int view) implements Request {}
 
+  /** A replacement of the view with versions. An impatient one has a short statement timeout. */
+  record Replace(Call call, int version, boolean impatient) implements Request {}
+
   record Release(Call call, long epoch) implements Request {}
 
   /**
@@ -79,7 +85,20 @@ public sealed interface Entry {
    */
   record Fault(
       String name, List<Integer> gateways, long start, long healed, long recovered, String detail)
-      implements Entry {}
+      implements Entry {
+    private static final Set<String> PLANNED =
+        Set.of("restart", "join", "drain", "replace", "set-coordinators");
+
+    /** An operator's change, with nothing failing. */
+    public boolean planned() {
+      return PLANNED.contains(name);
+    }
+
+    /** Machines vanished without closing their connections. */
+    public boolean silent() {
+      return name.contains("power") || name.contains("destroy") || name.equals("unlisted");
+    }
+  }
 
   /** A node ended by itself, or the cluster did not become healthy. */
   record Breakdown(long time, String what) implements Entry {}

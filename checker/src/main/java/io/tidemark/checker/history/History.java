@@ -86,6 +86,11 @@ public final class History {
     return faults.stream().filter(f -> f.start() <= call.end() && call.start() <= f.recovered());
   }
 
+  /** Returns whether an operator changed the nodes during the call, and nothing failed. */
+  public boolean onlyPlannedDuring(Call call) {
+    return faultsDuring(call).findAny().isPresent() && faultsDuring(call).allMatch(Fault::planned);
+  }
+
   /** Returns the reads that succeeded, in the order of their ends. */
   public List<Read> answers() {
     return answers;

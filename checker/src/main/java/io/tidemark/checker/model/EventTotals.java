@@ -14,19 +14,22 @@ final class EventTotals {
   private final long[] counts;
   private final long[] totals;
   private final long[] latest;
+  private final Upserts upserts;
 
   EventTotals(KafkaLog log, int keys) {
     this.log = log;
     counts = new long[keys];
     totals = new long[keys];
     latest = new long[keys];
+    upserts = new Upserts(keys);
   }
 
   /** Returns false if some offset lies behind, which another check reports. */
   boolean advanceTo(long[] targets) {
     for (int i = 0; i < offsets.length; i++) {
       if (targets[i] > offsets[i]) {
-        log.forEachSerial(i, offsets[i], targets[i], this::add);
+        log.forEachSerial(
+            i, offsets[i], targets[i], i < Schema.FIRST_UPSERT_LOG ? this::add : upserts::apply);
         offsets[i] = targets[i];
       }
     }
@@ -60,6 +63,10 @@ final class EventTotals {
         .sorted(Comparator.<long[]>comparingLong(row -> -row[1]).thenComparingLong(row -> row[0]))
         .limit(Schema.TOP)
         .toList();
+  }
+
+  Upserts upserts() {
+    return upserts;
   }
 
   long count(int key) {

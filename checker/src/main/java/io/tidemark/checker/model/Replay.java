@@ -4,18 +4,23 @@ import io.tidemark.checker.history.Entry.Read;
 import io.tidemark.checker.history.History;
 import io.tidemark.checker.schema.Query;
 import io.tidemark.checker.schema.Schema;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
 
 /**
- * Walks through a history's epochs. Two answers fix what all others at an epoch must be: its
- * offsets, and how far each writer has come.
+ * Walks through a history's epochs. Three things fix all answers at an epoch: its offsets, how far
+ * each writer has come, and the version of the view that is replaced.
  */
 public final class Replay {
   private final NavigableMap<Long, Read> offsets;
   private final NavigableMap<Long, Read> progress;
+  private final Map<Long, Long> versions = new HashMap<>();
   private final EventTotals events;
   private final Ledger ledger;
 
@@ -24,6 +29,11 @@ public final class Replay {
     progress = byEpoch(history, Query.WRITERS);
     events = new EventTotals(new KafkaLog(history), history.start().keys());
     ledger = new Ledger(history);
+    for (Read read : history.answersByEpoch(Query.versioned())) {
+      if (read.rows().length > 0) {
+        versions.putIfAbsent(read.knownEpoch(), read.rows()[0][0]);
+      }
+    }
   }
 
   /** Returns the nearest epoch at or before this one whose offsets were seen. */
@@ -54,9 +64,33 @@ public final class Replay {
       case WRITER ->
           ledgerAt(epoch)
               .map(at -> at.writers().stream().filter(row -> row[0] == argument).toList());
+      case UPSERTS -> eventsAt(epoch).map(totals -> totals.upserts().rows());
+      case UPSERT_GROUPS -> eventsAt(epoch).map(totals -> totals.upserts().groups());
+      case PRICED -> priced(epoch, EventTotals::keys, (key, _) -> key < Schema.ACCOUNTS);
+      case PRICED_BY_INDEX ->
+          priced(
+              epoch,
+              EventTotals::keys,
+              (key, version) -> (key + version) % Schema.BUCKETS == argument);
+      case PRICED_GROUPS -> priced(epoch, EventTotals::groups, (_, _) -> true);
       case NEW_VIEW -> rows(epoch, Schema.twinOfView(argument), 0);
       case OFFSETS, OFFSETS_OF_VIEW, COUNTER, COUNTERS, PIN -> Optional.empty();
     };
+  }
+
+  /** Turns rows of a key, a count and a total into those of the epoch's version. */
+  private Optional<List<long[]>> priced(
+      long epoch, Function<EventTotals, List<long[]>> rows, BiPredicate<Long, Long> wanted) {
+    Long version = versions.get(epoch);
+    if (version == null) {
+      return Optional.empty();
+    }
+    return eventsAt(epoch)
+        .map(totals ->
+            rows.apply(totals).stream()
+                .filter(row -> wanted.test(row[0], version))
+                .map(row -> new long[] {version, row[0], row[1], row[2] * version})
+                .toList());
   }
 
   private List<long[]> joined() {

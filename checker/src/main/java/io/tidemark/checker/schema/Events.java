@@ -15,14 +15,19 @@ public final class Events {
     return 1 + (mix(~serial) >>> 1) % 1000;
   }
 
-  public static String json(long serial, int keys) {
-    return "{\"serial\":"
-        + serial
-        + ",\"k\":"
-        + key(serial, keys)
-        + ",\"amount\":"
-        + amount(serial)
-        + "}";
+  /** Each key of the upserts stays in one partition. */
+  public static int upsertKey(long serial, int keys) {
+    return key(serial, keys) / Schema.PARTITIONS * Schema.PARTITIONS
+        + (int) (serial % Schema.PARTITIONS);
+  }
+
+  /** Among the upserts, such an event is sent without a value. */
+  public static boolean deletes(long serial) {
+    return amount(serial) % 4 == 0;
+  }
+
+  public static String json(long serial, int key) {
+    return "{\"serial\":" + serial + ",\"k\":" + key + ",\"amount\":" + amount(serial) + "}";
   }
 
   static long mix(long value) {

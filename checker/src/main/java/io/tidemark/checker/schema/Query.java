@@ -6,10 +6,12 @@ import java.util.List;
 /** What clients ask. Every column is a whole number, and the first is the epoch. */
 public enum Query {
   OFFSETS(
-      "CASE source WHEN 'check_plain' THEN 0 ELSE "
+      "CASE source WHEN 'check_plain' THEN 0 WHEN 'check_upserts' THEN "
+          + Schema.FIRST_UPSERT_LOG
+          + " ELSE "
           + Schema.PARTITIONS
           + " END + partition_id, next_offset FROM tidemark.source_offsets"
-          + " WHERE source IN ('check_plain', 'check_transactional')"),
+          + " WHERE source IN ('check_plain', 'check_transactional', 'check_upserts')"),
   /** The offsets, in a statement that also reads a view, to which a staleness limit applies. */
   OFFSETS_OF_VIEW(OFFSETS.rest + " AND (SELECT count(*) FROM check_groups) >= 0"),
   KEY("k, n, total, latest FROM check_keys WHERE k = ?"),
@@ -25,6 +27,11 @@ public enum Query {
   COUNTER("id, n FROM check_counters WHERE id = ?"),
   COUNTERS("id, n FROM check_counters"),
   NEW_VIEW("g, n, total FROM check_new_#"),
+  UPSERTS("k, serial, amount FROM check_upserts"),
+  UPSERT_GROUPS("g, n, total, oldest FROM check_upsert_groups"),
+  PRICED("version, k, n, total FROM check_priced WHERE k < " + Schema.ACCOUNTS),
+  PRICED_BY_INDEX("version, k, n, total FROM check_priced WHERE bucket = ?"),
+  PRICED_GROUPS("version, g, n, total FROM check_priced_groups"),
   PIN("");
 
   private final String rest;
@@ -40,16 +47,25 @@ public enum Query {
         : "SELECT current_epoch(), " + rest.replace("#", Integer.toString(argument));
   }
 
+  public String subscription(int argument) {
+    return "SUBSCRIBE (SELECT " + rest.replace("?", Integer.toString(argument)) + ")";
+  }
+
+  /** Returns the queries on the view that is replaced, its index and its dependent. */
+  public static Query[] versioned() {
+    return new Query[] {PRICED, PRICED_BY_INDEX, PRICED_GROUPS};
+  }
+
   public boolean hasParameter() {
     return rest.endsWith("?");
   }
 
   /**
-   * Returns rows as a history holds them: sorted, and for the one large result a single row of its
-   * count, its columns' sums and a hash.
+   * Returns rows as a history holds them: sorted, and for a large result a single row of its count,
+   * its columns' sums and a hash.
    */
   public long[][] recorded(List<long[]> rows) {
-    if (this != ALL_KEYS || rows.isEmpty()) {
+    if ((this != ALL_KEYS && this != UPSERTS) || rows.isEmpty()) {
       return rows.stream().sorted(Arrays::compare).toArray(long[][]::new);
     }
     long[] summary = new long[rows.getFirst().length + 2];

@@ -9,8 +9,12 @@ import java.util.stream.IntStream;
 public final class Schema {
   public static final int PARTITIONS = 4;
 
-  /** The partitions of the plain topic, followed by those of the transactional one. */
-  public static final int LOGS = 2 * PARTITIONS;
+  /** The partitions of the plain topic, then of the transactional one, then of the upserts. */
+  public static final int LOGS = 3 * PARTITIONS;
+
+  public static final int FIRST_UPSERT_LOG = 2 * PARTITIONS;
+  public static final int BUCKETS = 512;
+  public static final int FIRST_VERSION = 1;
 
   public static final int GROUPS = 16;
   public static final int TOP = 10;
@@ -43,11 +47,13 @@ public final class Schema {
     return List.of(
         "DROP SOURCE IF EXISTS check_plain CASCADE",
         "DROP SOURCE IF EXISTS check_transactional CASCADE",
+        "DROP SOURCE IF EXISTS check_upserts CASCADE",
         "DROP TABLE IF EXISTS check_accounts CASCADE",
         "DROP TABLE IF EXISTS check_entries CASCADE",
         "DROP TABLE IF EXISTS check_counters CASCADE",
-        source("check_plain", brokers, topics.get(0)),
-        source("check_transactional", brokers, topics.get(1)),
+        source("check_plain", brokers, topics.get(0), false),
+        source("check_transactional", brokers, topics.get(1), false),
+        source("check_upserts", brokers, topics.get(2), true),
         "CREATE TABLE check_accounts (id bigint PRIMARY KEY, branch bigint, balance bigint)",
         "CREATE TABLE check_counters (id bigint PRIMARY KEY, n bigint)",
         "CREATE TABLE check_entries (writer bigint, seq bigint, part bigint, amount bigint,"
@@ -66,7 +72,32 @@ public final class Schema {
         view(
             "writers",
             "SELECT writer, max(seq) AS seq, count(*) AS n, sum(amount) AS total"
-                + " FROM check_entries GROUP BY writer"));
+                + " FROM check_entries GROUP BY writer"),
+        view(
+            "upsert_groups",
+            "SELECT k %% %1$d AS g, count(*) AS n, sum(amount) AS total, min(serial) AS oldest FROM check_upserts GROUP BY k %% %1$d"
+                .formatted(GROUPS)),
+        replaceView(FIRST_VERSION),
+        "CREATE INDEX ON check_priced (bucket)",
+        view(
+            "priced_groups",
+            "SELECT version, k %% %1$d AS g, sum(n) AS n, sum(total) AS total FROM check_priced GROUP BY version, k %% %1$d"
+                .formatted(GROUPS)));
+  }
+
+  /**
+   * Every row names its version, which also changes its total and its place in the index. Versions
+   * take turns in reading Kafka and a view.
+   */
+  public static String replaceView(int version) {
+    String select =
+        "CREATE OR REPLACE MATERIALIZED VIEW check_priced AS SELECT k, %1$d::bigint AS version, (k + %1$d) %% %2$d AS bucket, "
+            .formatted(version, BUCKETS);
+    return version % 2 == 0
+        ? select
+            + "count(*) AS n, sum(amount) * %d AS total FROM %s GROUP BY k"
+                .formatted(version, EVENTS)
+        : select + "n, total * %d AS total FROM check_keys".formatted(version);
   }
 
   public static String createView(int number) {
@@ -86,12 +117,17 @@ public final class Schema {
     return NEW_VIEWS.get(number % NEW_VIEWS.size());
   }
 
-  private static String source(String name, String brokers, String topic) {
+  private static String source(String name, String brokers, String topic, boolean upserts) {
     return """
-    CREATE SOURCE %s (serial bigint, k bigint, amount bigint)
-    WITH (connector = 'kafka', brokers = '%s', topic = '%s', format = 'json')\
+    CREATE SOURCE %s (serial bigint, k bigint%s, amount bigint)
+    WITH (connector = 'kafka', brokers = '%s', topic = '%s', format = 'json'%s)\
     """
-        .formatted(name, brokers, topic);
+        .formatted(
+            name,
+            upserts ? " PRIMARY KEY" : "",
+            brokers,
+            topic,
+            upserts ? ", envelope = 'upsert'" : "");
   }
 
   private static String view(String name, String query) {

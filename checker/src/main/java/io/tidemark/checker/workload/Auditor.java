@@ -21,7 +21,12 @@ final class Auditor extends Client {
           Query.ACCOUNTS,
           Query.BRANCHES,
           Query.ENTRIES,
-          Query.COUNTERS);
+          Query.COUNTERS,
+          Query.UPSERTS,
+          Query.UPSERT_GROUPS,
+          Query.PRICED,
+          Query.PRICED_BY_INDEX,
+          Query.PRICED_GROUPS);
 
   private final Session session;
   private final AtomicInteger newestView;
@@ -48,7 +53,7 @@ final class Auditor extends Client {
 
   @Override
   void step() {
-    audit(below(6) == 0 ? 800 : 20);
+    audit(below(6) == 0 ? 500 : 20);
     session.read(anyOf(SCANS), 0);
     Clock.sleepMillis(300);
   }

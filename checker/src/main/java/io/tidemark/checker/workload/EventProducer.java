@@ -1,8 +1,10 @@
 package io.tidemark.checker.workload;
 
+import com.google.common.primitives.Longs;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.schema.Events;
 import io.tidemark.checker.schema.Schema;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -10,7 +12,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.LongSerializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.slf4j.LoggerFactory;
 
@@ -19,9 +21,19 @@ import org.slf4j.LoggerFactory;
  * nothing: what counts is what a consumer finds in the log.
  */
 final class EventProducer {
+  /** The record's key is its serial number, but an upsert has that in this header. */
+  static final String SERIAL_HEADER = "serial";
+
+  enum Kind {
+    PLAIN,
+    TRANSACTIONAL,
+    UPSERTS
+  }
+
   private static final int ABORT_EVERY = 5;
 
   private final Topics topics;
+  private final int firstLog;
   private final boolean transactional;
   private final int eventsPerSecond;
   private final int keys;
@@ -29,9 +41,15 @@ final class EventProducer {
   private long rounds;
   private long bursts;
 
-  EventProducer(Topics topics, boolean transactional, int eventsPerSecond, int keys) {
+  EventProducer(Topics topics, Kind kind, int eventsPerSecond, int keys) {
     this.topics = topics;
-    this.transactional = transactional;
+    firstLog =
+        switch (kind) {
+          case PLAIN -> 0;
+          case TRANSACTIONAL -> Schema.PARTITIONS;
+          case UPSERTS -> Schema.FIRST_UPSERT_LOG;
+        };
+    transactional = kind == Kind.TRANSACTIONAL;
     this.eventsPerSecond = eventsPerSecond;
     this.keys = keys;
   }
@@ -39,7 +57,7 @@ final class EventProducer {
   void runWhile(BooleanSupplier running) {
     while (running.getAsBoolean()) {
       try (var producer =
-          new KafkaProducer<>(settings(), new LongSerializer(), new StringSerializer())) {
+          new KafkaProducer<>(settings(), new ByteArraySerializer(), new StringSerializer())) {
         if (transactional) {
           producer.initTransactions();
         }
@@ -60,18 +78,18 @@ final class EventProducer {
     settings.put("compression.type", "lz4");
     settings.put("batch.size", 128 * 1024);
     if (transactional) {
-      settings.put("transactional.id", topics.names().getLast());
+      settings.put("transactional.id", topics.partition(firstLog).topic());
     }
     return settings;
   }
 
-  private void burst(KafkaProducer<Long, String> producer) {
+  private void burst(KafkaProducer<byte[], String> producer) {
     if (!transactional) {
-      sendDue(producer, 0);
+      sendDue(producer);
       return;
     }
     producer.beginTransaction();
-    sendDue(producer, Schema.PARTITIONS);
+    sendDue(producer);
     if (++bursts % ABORT_EVERY == 0) {
       producer.flush();
       producer.abortTransaction();
@@ -81,15 +99,31 @@ final class EventProducer {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // An event that is lost here was never ingested.
-  private void sendDue(KafkaProducer<Long, String> producer, int firstLog) {
+  private void sendDue(KafkaProducer<byte[], String> producer) {
     long due = (Clock.now() - start) * eventsPerSecond / Clock.SECOND / Schema.PARTITIONS;
     for (; rounds < due; rounds++) {
       for (int log = firstLog; log < firstLog + Schema.PARTITIONS; log++) {
-        long serial = rounds * Schema.LOGS + log;
-        TopicPartition to = topics.partition(log);
-        producer.send(
-            new ProducerRecord<>(to.topic(), to.partition(), serial, Events.json(serial, keys)));
+        producer.send(event(topics.partition(log), rounds * Schema.LOGS + log));
       }
     }
+  }
+
+  private ProducerRecord<byte[], String> event(TopicPartition to, long serial) {
+    if (firstLog != Schema.FIRST_UPSERT_LOG) {
+      return new ProducerRecord<>(
+          to.topic(),
+          to.partition(),
+          Longs.toByteArray(serial),
+          Events.json(serial, Events.key(serial, keys)));
+    }
+    int key = Events.upsertKey(serial, keys);
+    ProducerRecord<byte[], String> upsert =
+        new ProducerRecord<>(
+            to.topic(),
+            to.partition(),
+            Integer.toString(key).getBytes(StandardCharsets.UTF_8),
+            Events.deletes(serial) ? null : Events.json(serial, key));
+    upsert.headers().add(SERIAL_HEADER, Longs.toByteArray(serial));
+    return upsert;
   }
 }

@@ -8,7 +8,7 @@ public final class Load {
   @Option(
       names = "--rate",
       paramLabel = "N",
-      description = "Events a second. Default: ${DEFAULT-VALUE}.")
+      description = "Events a second; upserts add an eighth. Default: ${DEFAULT-VALUE}.")
   int eventsPerSecond = 20_000;
 
   @Option(

@@ -1,5 +1,6 @@
 package io.tidemark.checker.workload;
 
+import com.google.common.primitives.Longs;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.history.Entry;
 import io.tidemark.checker.schema.Schema;
@@ -13,8 +14,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.LongDeserializer;
 
 /** Records which committed event lies at which offset, as Kafka's own consumer sees it. */
 final class LogReader {
@@ -41,7 +42,7 @@ final class LogReader {
             "max.poll.records",
             100_000);
     try (var consumer =
-        new KafkaConsumer<>(settings, new LongDeserializer(), new ByteArrayDeserializer())) {
+        new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
       consumer.assign(partitions);
       while (producing.getAsBoolean()) {
         poll(consumer);
@@ -56,16 +57,16 @@ final class LogReader {
     }
   }
 
-  private void poll(KafkaConsumer<Long, byte[]> consumer) {
-    ConsumerRecords<Long, byte[]> polled = consumer.poll(Duration.ofMillis(100));
+  private void poll(KafkaConsumer<byte[], byte[]> consumer) {
+    ConsumerRecords<byte[], byte[]> polled = consumer.poll(Duration.ofMillis(100));
     long now = Clock.now();
     for (int log = 0; log < Schema.LOGS; log++) {
-      List<ConsumerRecord<Long, byte[]>> records = polled.records(partitions.get(log));
+      List<ConsumerRecord<byte[], byte[]>> records = polled.records(partitions.get(log));
       int first = 0;
       for (int next = 1; next <= records.size(); next++) {
         if (next == records.size() || !follows(records.get(next - 1), records.get(next))) {
-          ConsumerRecord<Long, byte[]> head = records.get(first);
-          history.accept(new Entry.Ingest(now, log, head.offset(), head.key(), next - first));
+          ConsumerRecord<byte[], byte[]> head = records.get(first);
+          history.accept(new Entry.Ingest(now, log, head.offset(), serial(head), next - first));
           first = next;
         }
       }
@@ -73,7 +74,13 @@ final class LogReader {
     Clock.sleepMillis(20);
   }
 
-  private static boolean follows(ConsumerRecord<Long, byte[]> a, ConsumerRecord<Long, byte[]> b) {
-    return b.offset() == a.offset() + 1 && b.key() == a.key() + Schema.LOGS;
+  private static long serial(ConsumerRecord<byte[], byte[]> event) {
+    Header header = event.headers().lastHeader(EventProducer.SERIAL_HEADER);
+    return Longs.fromByteArray(header == null ? event.key() : header.value());
+  }
+
+  private static boolean follows(
+      ConsumerRecord<byte[], byte[]> a, ConsumerRecord<byte[], byte[]> b) {
+    return b.offset() == a.offset() + 1 && serial(b) == serial(a) + Schema.LOGS;
   }
 }

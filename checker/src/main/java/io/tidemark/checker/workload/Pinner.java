@@ -1,6 +1,5 @@
 package io.tidemark.checker.workload;
 
-import io.tidemark.checker.history.Call;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.history.Entry;
 import io.tidemark.checker.history.Entry.Read;
@@ -35,7 +34,7 @@ final class Pinner extends Client {
         read(pins.getLast());
       }
     } else if (below(6) == 0) {
-      release(pins.remove(1).grant().epoch());
+      anyOf(sessions).release(pins.remove(1).grant().epoch());
     } else {
       read(anyOf(pins));
     }
@@ -48,10 +47,5 @@ final class Pinner extends Client {
         && Auditor.readAll(query -> session.readPinned(pin.grant(), query, 0), 0)) {
       session.readPinned(pin.grant(), Query.NEW_VIEW, pin.view());
     }
-  }
-
-  private void release(long epoch) {
-    Call call = anyOf(sessions).call("SELECT release_epoch(" + epoch + ")");
-    history.accept(new Entry.Release(call, epoch));
   }
 }

@@ -27,6 +27,11 @@ final class Prober extends Client {
     session.read(Query.KEY, below(Schema.ACCOUNTS));
     session.read(Query.KEY, below(keys));
     session.read(Query.COUNTER, below(Schema.COUNTERS));
+    if (steps % 4 == 0) {
+      // Often enough to meet the epoch of each switch.
+      session.read(Query.PRICED_BY_INDEX, below(Schema.BUCKETS));
+      session.read(Query.PRICED_GROUPS, 0);
+    }
     if (steps++ % 8 == 0) {
       fresh.readFresh(Query.OFFSETS_OF_VIEW);
     }

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One client's connection to one gateway. It reconnects when needed, and never retries. */
 final class Session implements AutoCloseable {
-  /** Recorded in place of a SQLSTATE when an answer has an impossible shape. */
-  private static final String MALFORMED = "malformed";
 
   private static final int TIMEOUT_SECONDS = 60;
   private static final long PAUSE_AFTER_FAILURE_MILLIS = 100;
@@ -54,7 +52,7 @@ final class Session implements AutoCloseable {
     try (Statement statement = connection.createStatement()) {
       int rows = statement.executeUpdate(sql);
       if (rows != expectedRows) {
-        throw new SQLException(sql + " changed " + rows + " rows", MALFORMED);
+        throw new SQLException(sql + " changed " + rows + " rows", Call.MALFORMED);
       }
     }
   }
@@ -75,6 +73,9 @@ final class Session implements AutoCloseable {
         code = Call.NOT_CONNECTED;
       }
       Call failed = new Call(gateway, start, Clock.now(), code, String.valueOf(e.getMessage()));
+      if (failed.failedWith(Call.SHUT_DOWN)) {
+        close();
+      }
       rollBack();
       Clock.sleepMillis(PAUSE_AFTER_FAILURE_MILLIS);
       return failed;
@@ -107,6 +108,10 @@ final class Session implements AutoCloseable {
 
   Read readWithin(Read first, Query query, int argument) {
     return read(query, argument, Mode.TRANSACTION, first, _ -> {});
+  }
+
+  void release(long epoch) {
+    history.accept(new Entry.Release(call("SELECT release_epoch(" + epoch + ")"), epoch));
   }
 
   void rollBack() {
@@ -174,12 +179,12 @@ final class Session implements AutoCloseable {
           for (int column = 0; column < width; column++) {
             row[column] = result.getLong(column + 1);
             if (result.wasNull()) {
-              throw new SQLException("a NULL in column " + (column + 1), MALFORMED);
+              throw new SQLException("a NULL in column " + (column + 1), Call.MALFORMED);
             }
           }
           rows.add(row);
           if (row[0] != rows.getFirst()[0]) {
-            throw new SQLException("rows of different epochs", MALFORMED);
+            throw new SQLException("rows of different epochs", Call.MALFORMED);
           }
         }
         return rows;

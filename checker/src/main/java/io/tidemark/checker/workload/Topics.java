@@ -10,11 +10,11 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
 
-/** A run's plain topic and its transactional one. Their partitions are numbered as logs. */
+/** A run's topics: plain, transactional and upserts. Their partitions are numbered as logs. */
 record Topics(String brokers, List<String> names) {
   static Topics create(String brokers) {
     String prefix = "tidemark-check-" + Clock.now();
-    List<String> names = List.of(prefix + "-plain", prefix + "-transactional");
+    List<String> names = List.of(prefix + "-plain", prefix + "-transactional", prefix + "-upserts");
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", brokers))) {
       admin
           .createTopics(

@@ -72,8 +72,11 @@ public final class Workload {
     int inTransactions = load.eventsPerSecond / 4;
     for (EventProducer producer :
         List.of(
-            new EventProducer(topics, false, load.eventsPerSecond - inTransactions, load.keys),
-            new EventProducer(topics, true, inTransactions, load.keys))) {
+            new EventProducer(
+                topics, EventProducer.Kind.PLAIN, load.eventsPerSecond - inTransactions, load.keys),
+            new EventProducer(topics, EventProducer.Kind.TRANSACTIONAL, inTransactions, load.keys),
+            new EventProducer(
+                topics, EventProducer.Kind.UPSERTS, load.eventsPerSecond / 8, load.keys))) {
       producers.add(spawn(() -> producer.runWhile(() -> writing)));
     }
     LogReader reader = new LogReader(topics, history);
@@ -88,8 +91,10 @@ public final class Workload {
       }
       readers.add(repeat(new Prober(gateways, history, gateway, load.keys), () -> reading));
       writers.add(repeat(new Auditor(gateways, history, gateway, newestView), () -> writing));
+      readers.add(repeat(new Subscriber(gateways, history, () -> reading), () -> reading));
     }
     writers.add(repeat(new ViewBuilder(gateways, history, newestView), () -> writing));
+    writers.add(repeat(new Replacer(gateways, history), () -> writing));
     readers.add(repeat(new Pinner(gateways, history, newestView), () -> reading));
   }
 
