@@ -57,6 +57,10 @@ public final class Library {
 
   private Library() {}
 
+  static Set<String> names() {
+    return REGISTRY.names();
+  }
+
   public static Overload resolve(String name, List<SqlType> arguments) {
     Registry.Generic generic = REGISTRY.generic(name);
     Overload instance = generic == null ? null : generic.resolve(arguments);

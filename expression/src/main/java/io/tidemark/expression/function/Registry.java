@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the functions by name. */
@@ -37,6 +39,17 @@ final class Registry {
 
   void addGeneric(String name, Generic generic) {
     generics.put(name, generic);
+  }
+
+  /** Returns the names that are not refused in all their forms. */
+  Set<String> names() {
+    Set<String> names = new TreeSet<>(generics.keySet());
+    overloads.forEach((name, forms) -> {
+      if (forms.stream().anyMatch(form -> form.refusal() == null)) {
+        names.add(name);
+      }
+    });
+    return names;
   }
 
   List<Overload> overloads(String name) {
