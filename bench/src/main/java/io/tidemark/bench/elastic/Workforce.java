@@ -19,7 +19,7 @@ final class Workforce implements AutoCloseable {
 
   private final Connection connection;
 
-  private record Worker(String name, boolean settled, int led, boolean hot) {}
+  private record Worker(String name, boolean settled, int led) {}
 
   Workforce(Gateway gateway) throws SQLException {
     connection = gateway.connect(PATIENCE);
@@ -31,14 +31,13 @@ final class Workforce implements AutoCloseable {
 
   /**
    * Returns whether there are this many workers, with all their copies, their full weight and a
-   * fair share of leads. A hot shard counts for many.
+   * fair share of leads.
    */
   boolean isEven(int count) throws SQLException {
     List<Worker> workers = workers();
     double mean = workers.stream().mapToInt(Worker::led).average().orElse(0);
     return workers.size() == count
-        && workers.stream()
-            .allMatch(worker -> worker.settled && (worker.hot || worker.led >= FAIR_SHARE * mean));
+        && workers.stream().allMatch(worker -> worker.settled && worker.led >= FAIR_SHARE * mean);
   }
 
   void remove(List<String> names) throws SQLException {
@@ -58,12 +57,11 @@ final class Workforce implements AutoCloseable {
     try (Statement statement = connection.createStatement();
         ResultSet rows =
             statement.executeQuery(
-                "SELECT name, state = 'up' AND weight = 100, shards_led, hot_shards IS NOT NULL"
+                "SELECT name, state = 'up' AND weight = 100, shards_led"
                     + " FROM tidemark.nodes LEFT JOIN tidemark.progress ON node = name"
                     + " WHERE roles LIKE '%worker%'")) {
       while (rows.next()) {
-        workers.add(
-            new Worker(rows.getString(1), rows.getBoolean(2), rows.getInt(3), rows.getBoolean(4)));
+        workers.add(new Worker(rows.getString(1), rows.getBoolean(2), rows.getInt(3)));
       }
     }
     return workers;

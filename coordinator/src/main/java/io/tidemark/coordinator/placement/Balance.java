@@ -116,7 +116,8 @@ final class Balance {
     }
     strained.forEach(
         node -> reweigh(node, (int) (weight(node) * loads.beside(node) / loads.of(node)), false));
-    learnHotShards(placement);
+    hotShards.clear();
+    hotShards.putAll(reportedHot(placement));
     return strained.stream().max(Comparator.comparingDouble(loads::of));
   }
 
@@ -142,7 +143,8 @@ final class Balance {
       }
     }
     if (!raised.isEmpty()) {
-      learnHotShards(placement);
+      // Skew comes and goes in a healthy cluster too, so only a relief makes a shard count as hot.
+      hotShards.keySet().retainAll(reportedHot(placement).keySet());
     }
     return raised.stream().findFirst();
   }
@@ -185,14 +187,15 @@ final class Balance {
             warming && weight < Member.FULL_WEIGHT));
   }
 
-  private void learnHotShards(Placement placement) {
-    hotShards.clear();
+  private Map<Integer, Integer> reportedHot(Placement placement) {
+    Map<Integer, Integer> hot = new HashMap<>();
     for (NodeId member : placement.memberNodes()) {
       ToCoordinator.Work work = workers.work(member, placement.generation());
       if (work != null) {
-        hotShards.putAll(work.hotShards());
+        hot.putAll(work.hotShards());
       }
     }
+    return hot;
   }
 
   private double busy(NodeId node) {

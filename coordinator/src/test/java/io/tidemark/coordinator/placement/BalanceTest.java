@@ -2,9 +2,54 @@ package io.tidemark.coordinator.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.fakes.Simulation;
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BalanceTest {
+  private static final NodeId FIRST = new NodeId("w1");
+  private static final NodeId SECOND = new NodeId("w2");
+  private static final NodeId NEWCOMER = new NodeId("w3");
+  private static final long SETTLED_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final int SHARD = 7;
+
+  private final Workers workers = workersOnAStillClock();
+  private final Balance balance = new Balance(workers, placement(FIRST, SECOND));
+  private long sequence;
+
+  @Test
+  void easingANewcomerInMakesNoShardCountAsHot() {
+    report(FIRST, 0.3, Map.of(SHARD, 10));
+    report(SECOND, 0.3, Map.of());
+    report(NEWCOMER, 0.1, Map.of());
+
+    assertThat(balance.restore(placement(FIRST, SECOND, NEWCOMER), SETTLED_NANOS))
+        .contains(NEWCOMER);
+    assertThat(balance.cost(SHARD)).isEqualTo(1);
+  }
+
+  @Test
+  void aShardCountsAsHotFromItsLeadersReliefUntilItHasCooled() {
+    Placement placement = placement(FIRST, SECOND);
+    report(FIRST, 1, Map.of(SHARD, 10));
+    report(SECOND, 0.2, Map.of());
+    assertThat(balance.relieve(placement, SETTLED_NANOS, true)).contains(FIRST);
+    assertThat(balance.cost(SHARD)).isEqualTo(10);
+
+    report(FIRST, 0.05, Map.of());
+    assertThat(balance.relieve(placement, 2 * SETTLED_NANOS, false)).isEmpty();
+    assertThat(balance.restore(placement, 2 * SETTLED_NANOS)).contains(FIRST);
+    assertThat(balance.cost(SHARD)).isEqualTo(1);
+  }
+
   @Test
   void aNodeThatIsStillSlowGetsNothingBackThoughItHasRoom() {
     assertThat(Balance.levelWeight(21, 0.29, 0.25)).isEqualTo(21);
@@ -19,5 +64,49 @@ class BalanceTest {
   @Test
   void anIdleClusterSharesEqually() {
     assertThat(Balance.levelWeight(10, 0, 0)).isEqualTo(100);
+  }
+
+  private void report(NodeId node, double busy, Map<Integer, Integer> hotShards) {
+    var work =
+        new ToCoordinator.Work(
+            1,
+            0,
+            List.of(),
+            ToCoordinator.Wait.NONE,
+            new TreeMap<>(),
+            false,
+            new TreeMap<>(hotShards),
+            new ToCoordinator.Activity("reading"));
+    var strain = new ToCoordinator.Strain(busy, 0, 1);
+    workers.accept(
+        node,
+        new ToCoordinator.WorkerStatus(
+            1, ++sequence, "", node.name(), "", null, strain, false, 1, List.of(), work),
+        true);
+  }
+
+  private static Placement placement(NodeId... members) {
+    Placement none = Placement.NONE;
+    return new Placement(
+        1,
+        1,
+        none.base(),
+        none.lineage(),
+        Stream.of(members).map(node -> new Placement.Member(node, 1, 100)).toList(),
+        none.addresses(),
+        1,
+        none.shards(),
+        none.grid());
+  }
+
+  private static Workers workersOnAStillClock() {
+    List<Workers> made = new ArrayList<>();
+    Simulation simulation = new Simulation(1);
+    simulation
+        .addNode(
+            new NodeId("c1"),
+            platform -> made.add(new Workers(platform.clock(), platform.network())))
+        .start();
+    return made.getFirst();
   }
 }
