@@ -26,7 +26,7 @@ record Point(
     long openFiles,
     StorageWatcher.Stored stored) {
   static final String CSV_HEADER =
-      "unix_ms,stall_ms,lag_ms,events,answered,p99_us,refused,failed,memory_bytes,open_files,disk_bytes";
+      "unix_ms,stall_ms,lag_ms,events,answered,p99_us,refused,failed,memory_bytes,open_files,disk_bytes,live_bytes";
 
   String csv() {
     return LongStream.of(
@@ -40,7 +40,8 @@ record Point(
             failed,
             memoryBytes,
             openFiles,
-            stored.diskBytes())
+            stored.diskBytes(),
+            stored.liveBytes())
         .mapToObj(Long::toString)
         .collect(Collectors.joining(","));
   }
