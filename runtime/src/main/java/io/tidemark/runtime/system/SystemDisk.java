@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 public final class SystemDisk implements Disk {
   private final Path folder;
 
-  /** Creates the folder, durably, if it is missing. */
+  /** Creates the folder if it is missing, and makes its name durable. */
   public SystemDisk(Path folder) {
     this.folder = folder.toAbsolutePath();
     Io.run("create", this.folder, () -> createDurably(this.folder));
@@ -89,11 +89,18 @@ public final class SystemDisk implements Disk {
     return folder.toString();
   }
 
-  private static void createDurably(Path folder) throws IOException {
-    Path parent = folder.getParent();
-    if (parent != null && !Files.isDirectory(folder)) {
+  /** As {@link Files#createDirectories}, but a power cut does not undo it. */
+  public static void createDurably(Path folder) throws IOException {
+    Path parent = folder.toAbsolutePath().getParent();
+    if (parent == null) {
+      return;
+    }
+    if (!Files.isDirectory(folder)) {
       createDurably(parent);
       Files.createDirectories(folder);
+      sync(parent);
+    } else if (Files.isWritable(parent) && Files.isReadable(parent)) {
+      // Whoever made it may not have synced, or was killed first.
       sync(parent);
     }
   }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.tidemark.protocol.Origin;
 import io.tidemark.query.BackupPages;
 import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.system.SystemDisk;
 import io.tidemark.server.local.CommandFailure;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -30,6 +31,7 @@ public record BackupFolder(Path path) {
   private static final int FORMAT = 1;
   private static final int BUFFER_BYTES = 64 << 10;
   private static final String MANIFEST = "manifest.gz";
+  private static final String DRAFT = "manifest.draft";
 
   /**
    * What the backup holds.
@@ -50,7 +52,7 @@ public record BackupFolder(Path path) {
 
   /** Only its owner may read it, since the catalog has sources' passwords. */
   void create() throws IOException {
-    Files.createDirectories(path);
+    SystemDisk.createDurably(path);
     try (var files = Files.list(path)) {
       if (files.findAny().isPresent()) {
         throw new CommandFailure(path + " is not empty; name a new folder");
@@ -64,10 +66,12 @@ public record BackupFolder(Path path) {
   }
 
   void writeManifest(Manifest manifest) throws IOException {
-    this.<RuntimeException>write(MANIFEST, 0, sink -> sink.add(Codec.encode(manifest)));
-    try (FileChannel folder = FileChannel.open(path)) {
-      folder.force(true);
-    }
+    SystemDisk folder = new SystemDisk(path);
+    this.<RuntimeException>write(DRAFT, 0, sink -> sink.add(Codec.encode(manifest)));
+    // Otherwise a power cut could keep the manifest's name and lose a shard's.
+    folder.syncFolder();
+    folder.rename(DRAFT, MANIFEST);
+    folder.syncFolder();
   }
 
   Manifest manifest() {

@@ -1,16 +1,20 @@
 package io.tidemark.server.credentials;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.tidemark.gateway.auth.Security;
 import io.tidemark.plan.Password;
 import io.tidemark.runtime.net.PeerTls;
+import io.tidemark.runtime.system.SystemDisk;
 import io.tidemark.server.local.CommandFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
@@ -41,7 +45,7 @@ public record Credentials(Path folder) {
     if (Files.exists(folder)) {
       throw new CommandFailure(folder + " exists; name a new folder");
     }
-    Files.createDirectories(folder.toAbsolutePath().getParent());
+    SystemDisk.createDurably(requireNonNull(folder.toAbsolutePath().getParent()));
     Files.createDirectory(
         folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     SelfSigned node = SelfSigned.create("Tidemark node", List.of());
@@ -54,6 +58,7 @@ public record Credentials(Path folder) {
     write(METRICS_TOKEN, newSecret());
     String password = newSecret();
     write(VERIFIER, Password.hash(password).toVerifier());
+    new SystemDisk(folder).syncFolder();
     return password;
   }
 
@@ -112,7 +117,7 @@ public record Credentials(Path folder) {
     Path file = folder.resolve(name);
     Files.createFile(
         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(file, text);
+    Files.writeString(file, text, StandardOpenOption.SYNC);
   }
 
   private <T> T read(String name, Reader<T> reader) {

@@ -1,18 +1,16 @@
 package io.tidemark.server.local;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tidemark.protocol.Role;
+import io.tidemark.runtime.system.SystemDisk;
 import io.tidemark.server.node.Node;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -29,13 +27,14 @@ public final class ClusterFolder {
   private static final Duration STOP_GRACE = Duration.ofSeconds(15);
 
   private static final int FORMAT = 1;
+  private static final String DESCRIPTION = "cluster.json";
 
   private final Path root;
   private final Path descriptionFile;
 
   public ClusterFolder(Path root) {
     this.root = root.toAbsolutePath().normalize();
-    descriptionFile = this.root.resolve("cluster.json");
+    descriptionFile = this.root.resolve(DESCRIPTION);
   }
 
   /** Returns whether a folder exists and holds more than a new file system does. */
@@ -46,7 +45,7 @@ public final class ClusterFolder {
 
   /** Keeps other commands from creating the cluster or starting its nodes at the same time. */
   public Closeable lock() throws IOException {
-    Files.createDirectories(root);
+    SystemDisk.createDurably(root);
     FileChannel file = FileChannel.open(root.resolve("cluster.lock"), CREATE, WRITE);
     file.lock();
     return file;
@@ -73,14 +72,12 @@ public final class ClusterFolder {
   }
 
   public void describe(ClusterDescription cluster) throws IOException {
-    Path draft = root.resolve("cluster.json.new");
     ObjectNode fields = JsonMapper.shared().valueToTree(cluster);
     byte[] json =
         JsonMapper.shared()
             .writerWithDefaultPrettyPrinter()
             .writeValueAsBytes(fields.put("format", FORMAT));
-    Files.write(draft, json, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-    Files.move(draft, descriptionFile, StandardCopyOption.ATOMIC_MOVE);
+    new SystemDisk(root).replace(DESCRIPTION, json);
   }
 
   /**
