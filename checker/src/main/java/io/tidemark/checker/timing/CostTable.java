@@ -8,7 +8,7 @@ import java.util.stream.Collectors;
 
 /** Prints the worst figures for each kind of fault. */
 public final class CostTable {
-  private static final String ROW = "%-26s %5s %12s %12s %12s %10s %9s %12s\n";
+  private static final String ROW = "%-28s %5s %12s %12s %12s %10s %9s %12s\n";
 
   private CostTable() {}
 

@@ -38,7 +38,7 @@ final class Session implements AutoCloseable {
     this.gateway = gateway;
     this.history = history;
     url =
-        "jdbc:postgresql://%s/tidemark?user=tidemark&socketTimeout=%d"
+        "jdbc:postgresql://%s/tidemark?user=tidemark&tcpKeepAlive=true&socketTimeout=%d"
             .formatted(address, TIMEOUT_SECONDS);
   }
 
