@@ -1,5 +1,7 @@
 package io.tidemark.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.client.Snapshot;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
@@ -82,6 +84,7 @@ final class Run {
     nemesis.heal();
     simulation.runFor(Duration.ofSeconds(7));
     clients.stop();
+    Duration deadline = simulation.now().plus(RECOVERS_WITHIN);
     putAllNodesBack();
     bank.logs.forEach((source, log) ->
         IntStream.range(0, log.ends().length)
@@ -92,6 +95,9 @@ final class Run {
                         session
                             .cluster()
                             .waitForOffset(source, partition, log.ends()[partition] - 1))));
+    assertThat(simulation.now())
+        .as("when all nodes and events were in")
+        .isLessThanOrEqualTo(deadline);
     eventually(
         "every copy",
         session ->
