@@ -32,3 +32,17 @@ Bursts of 30 MB on one connection, in the same setting, with the CPU of both end
 | --- | --- | --- |
 | 50 kB | 2.7 GB/s | 0.8 s |
 | 1 MB | 2.2 to 3.3 GB/s | 0.6 to 0.7 s |
+
+## Addresses that are out of date
+
+A node hears addresses from its options, from each peer's greeting, and from the stored placement and log. The last
+one heard used to win. The test that opens a stored cluster on other ports then hung in three runs of four: every node read
+the old addresses from its disk after the right ones, and nobody could call anybody.
+
+| Option | Why not, or why |
+| --- | --- |
+| First-hand addresses outrank stored ones | A first-hand address goes stale too, when a peer moves and has no reason to call. Not built. |
+| Number each node's addresses | The number must survive a lost disk. Not built. |
+| **Keep the last four, and try them in turn after a failure** | No caller has to say where it heard an address. A wrong one costs 50 ms, and the greeting refuses a wrong node. |
+
+The same test then passed four runs of four.

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A broker and a cluster: started and cleared away here, unless the options name others. */
@@ -27,6 +28,7 @@ public final class Testbed implements AutoCloseable {
   private final TestbedOptions options;
   private final Path dir;
   private final Path kafkaDir;
+  private final Map<Long, Usage> spent = new ConcurrentHashMap<>();
   private @Nullable KafkaBroker broker;
   private @Nullable LocalCluster cluster;
   private String engineCpus = "";
@@ -101,7 +103,13 @@ public final class Testbed implements AutoCloseable {
 
   public Usage engineUsage() {
     List<LocalCluster.Member> members = cluster == null ? List.of() : cluster.members();
-    return Usage.of(pids(), members.stream().map(LocalCluster.Member::dataDir).toList());
+    Usage now = Usage.of(pids(), members.stream().map(LocalCluster.Member::dataDir).toList());
+    pids().forEach(pid -> spent.merge(pid, Usage.of(List.of(pid), List.of()), Testbed::later));
+    return new Usage(
+        spent.values().stream().mapToDouble(Usage::cpuSeconds).sum(),
+        now.memoryBytes(),
+        spent.values().stream().mapToLong(Usage::writtenBytes).sum(),
+        now.diskBytes());
   }
 
   /** Returns the most memory that any one node has had resident, mapped files included. */
@@ -143,6 +151,11 @@ public final class Testbed implements AutoCloseable {
       }
       Folders.delete(kafkaDir, _ -> true);
     }
+  }
+
+  /** A process that has ended reads as zero. */
+  private static Usage later(Usage seen, Usage now) {
+    return now.cpuSeconds() < seen.cpuSeconds() ? seen : now;
   }
 
   private List<Long> pids() {
