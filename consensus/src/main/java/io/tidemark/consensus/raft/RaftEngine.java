@@ -1,5 +1,7 @@
 package io.tidemark.consensus.raft;
 
+import java.util.List;
+
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
@@ -108,7 +110,11 @@ public final class RaftEngine {
         && ++refusals == node.state().votingMemberCount() / 2) {
       endCandidacyAfter(SPLIT_CANDIDACY);
     }
-    gate.receive(from, message, node::handle);
+    // MicroRaft leaves the offer of a snapshot that it has passed unanswered, so the leader would
+// repeat it until its next snapshot. A heartbeat from that position gets the commit index back.
+Message.Raft answerable = message instanceof Message.Install offer && offer.position().index() < node.state().commitIndex()
+ ? new Message.Append(offer.term(), offer.sequence(), offer.position(), List.of(), 0) : message;
+gate.receive(from, answerable, node::handle);
   }
 
   /** Appends the operation if this voter still leads. */
