@@ -1,5 +1,8 @@
 package io.tidemark.connectors.kafka;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import io.tidemark.runtime.Clock;
@@ -19,6 +22,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -30,10 +34,12 @@ import org.jspecify.annotations.Nullable;
  * Keeps partitions' buffers filled, with one fetch in flight to each leader.
  *
  * <p>Fetches name the topic by its id, so a broker cannot answer from a recreated topic, and name
- * the last leader epoch seen, so a broker tells us if it has replaced records that we have read.
+ * the last leader epoch seen, so a broker tells us if it has replaced records that we have read. They
+ * name the leader's own epoch too, or a broker that no longer leads would go on answering.
  */
 final class Fetcher implements AutoCloseable {
-  private static final short FIRST_VERSION_WITH_TOPIC_IDS = 13;
+  private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
+private static final short FIRST_VERSION_WITH_TOPIC_IDS = 13;
 
   /** Shared by all partitions. One is fetched while it holds less than its share. */
   private static final int BUDGET_BYTES = 8 << 20;
@@ -58,11 +64,20 @@ final class Fetcher implements AutoCloseable {
 
   private static final int MAX_DAMAGED_FETCHES = 3;
 
+/** How often to ask again a broker that knows of fewer leaders than the records read show. */
+private static final int MAX_OUTDATED_FETCHES = 200;
+
+/** A leader that is cut off from its cluster gives no error, and no new records either. */
+private static final long SECOND_OPINION_NANOS = Duration.ofSeconds(30).toNanos();
+
   private final TopicLink link;
   private final Clock clock;
   private final Set<PartitionBuffer> inFlight = new HashSet<>();
   private final Map<Integer, Integer> damagedFetches = new HashMap<>();
-  private long lastPollNanos;
+  private int outdatedFetches;
+private Errors lastRefusal = Errors.NONE;
+private long secondOpinionNanos;
+private long lastPollNanos;
   private long nextFetchNanos;
   private long aimNanos;
   private OptionalLong otherIdSinceNanos = OptionalLong.empty();
@@ -75,6 +90,7 @@ final class Fetcher implements AutoCloseable {
     lastPollNanos = clock.nanos() - QUIET_NANOS;
     nextFetchNanos = clock.nanos();
     aimNanos = clock.nanos();
+secondOpinionNanos = clock.nanos();
   }
 
   /** Lets no fetch wait past an instant. */
@@ -88,7 +104,12 @@ final class Fetcher implements AutoCloseable {
       return;
     }
     lastPollNanos = clock.nanos();
-    link.poll();
+if (lastPollNanos - secondOpinionNanos > SECOND_OPINION_NANOS) {
+secondOpinionNanos = lastPollNanos;
+outdatedFetches = 0;
+link.refreshElsewhere();
+}
+link.poll();
     if (failure != null) {
       throw failure;
     }
@@ -174,8 +195,7 @@ final class Fetcher implements AutoCloseable {
               partition.backlog().oldestMillis() == Backlog.UNKNOWN
                   ? Math.min(share, FIRST_SHARE_BYTES)
                   : share,
-              Optional.empty(),
-              partition.lastFetchedEpoch()));
+              Optional.ofNullable(layout.leaderEpochs().get(partition.index)), partition.lastFetchedEpoch()));
     }
     inFlight.addAll(partitions);
     FetchRequest.Builder request =
@@ -189,7 +209,7 @@ final class Fetcher implements AutoCloseable {
                 wanted)
             .isolationLevel(IsolationLevel.READ_COMMITTED)
             .setMaxBytes(BUDGET_BYTES);
-    link.brokers().send(leader, request, response -> onAnswer(asked, response));
+    link.brokers().send(leader, request, response -> onAnswer(layout, asked, response));
   }
 
   private int waitMillis() {
@@ -197,7 +217,7 @@ final class Fetcher implements AutoCloseable {
     return left > 0 ? (int) Math.min(left, MAX_WAIT_MILLIS) : MAX_WAIT_MILLIS;
   }
 
-  private void onAnswer(Map<Integer, PartitionBuffer> asked, ClientResponse response) {
+  private void onAnswer(Layout layout, Map<Integer, PartitionBuffer> asked, ClientResponse response) {
     asked.values().removeIf(partition -> !inFlight.remove(partition));
     if (response.versionMismatch() != null) {
       failure = new UnreadableLog("Kafka 3.1 or later is needed");
@@ -208,7 +228,7 @@ final class Fetcher implements AutoCloseable {
           PartitionBuffer partition = asked.get(data.partitionIndex());
           try {
             if (partition != null) {
-              take(partition, data);
+              take(layout, partition, data);
             }
           } catch (UnreadableLog e) {
             failure = e.inPartition(data.partitionIndex());
@@ -220,10 +240,14 @@ final class Fetcher implements AutoCloseable {
     }
   }
 
-  private void take(PartitionBuffer partition, PartitionData data) throws UnreadableLog {
+  private void take(Layout layout, PartitionBuffer partition, PartitionData data) throws UnreadableLog {
     Errors error = Errors.forCode(data.errorCode());
     long offset = partition.fetchOffset();
-    if (error == Errors.OFFSET_OUT_OF_RANGE) {
+    if (error == Errors.OFFSET_OUT_OF_RANGE && isOutdated(layout, partition) && ++outdatedFetches < MAX_OUTDATED_FETCHES) {
+link.refreshElsewhere();
+retryLater();
+return;
+} else if (error == Errors.OFFSET_OUT_OF_RANGE) {
       throw new UnreadableLog(
           "offset "
               + offset
@@ -233,7 +257,11 @@ final class Fetcher implements AutoCloseable {
           "the log was truncated to offset %d after it had been read up to %d"
               .formatted(data.divergingEpoch().endOffset(), offset));
     } else if (error != Errors.NONE) {
-      retryLater();
+if (error != lastRefusal && !(error.exception() instanceof RetriableException)) {
+lastRefusal = error;
+LOG.warn("A broker refuses to serve topic {}: {}", link.topic(), error.message());
+}
+retryLater();
       return;
     }
     try {
@@ -246,7 +274,11 @@ final class Fetcher implements AutoCloseable {
     }
   }
 
-  private void retryLater() {
+  private static boolean isOutdated(Layout layout, PartitionBuffer partition) {
+return partition.lastFetchedEpoch().orElse(0) > layout.leaderEpochs().getOrDefault(partition.index, Integer.MAX_VALUE);
+}
+
+private void retryLater() {
     link.refresh();
     nextFetchNanos = clock.nanos() + ERROR_PAUSE_NANOS;
   }

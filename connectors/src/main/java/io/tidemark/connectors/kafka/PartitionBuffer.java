@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import org.apache.kafka.common.record.TimestampType;
+
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
 import java.util.ArrayDeque;
@@ -135,14 +137,19 @@ final class PartitionBuffer {
       return new Backlog(stableEnd - cursor.offset, cursor.timeMillis);
     }
     if (!batches.isEmpty()) {
-      return new Backlog(stableEnd - position, batches.getFirst().baseTimestamp());
+      return new Backlog(stableEnd - position, firstMillis(batches.getFirst()));
     }
     return fetchOffset < stableEnd
         ? new Backlog(stableEnd - fetchOffset, lastMillis)
         : new Backlog(0, SourceReader.UNLIMITED);
   }
 
-  private @Nullable RecordCursor nextRecord(CursorPool cursors) throws UnreadableLog {
+  /** The base is the producer's time also if the broker's counts, and may be a cleaner's deadline. */
+private static long firstMillis(DefaultRecordBatch batch) {
+return batch.timestampType() == TimestampType.LOG_APPEND_TIME || batch.deleteHorizonMs().isPresent() ? batch.maxTimestamp() : batch.baseTimestamp();
+}
+
+private @Nullable RecordCursor nextRecord(CursorPool cursors) throws UnreadableLog {
     while (cursor == null && !batches.isEmpty()) {
       DefaultRecordBatch batch = batches.remove();
       bufferedBytes -= batch.sizeInBytes();

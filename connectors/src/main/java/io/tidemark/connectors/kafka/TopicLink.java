@@ -23,11 +23,14 @@ final class TopicLink implements AutoCloseable {
    * One broker's description of the topic.
    *
    * @param leaders by partition; one that has no leader is absent
-   */
-  record Layout(Uuid id, int partitions, Map<Integer, Node> leaders) {
-    String identity() {
-      return id.toString();
-    }
+ * @param leaderEpochs by partition; each rises when its leader changes
+ */
+record Layout(Uuid id, int partitions, Map<Integer, Node> leaders, Map<Integer, Integer> leaderEpochs) {
+String identity() { return id.toString(); }
+
+boolean isOlderThan(Layout other) {
+return id.equals(other.id) && leaderEpochs.entrySet().stream().anyMatch(epoch -> epoch.getValue() < other.leaderEpochs.getOrDefault(epoch.getKey(), 0));
+}
   }
 
   private final KafkaSource source;
@@ -74,7 +77,12 @@ final class TopicLink implements AutoCloseable {
     refreshWanted = true;
   }
 
-  boolean refreshing() {
+  /** Asks another broker than last time, since one that is cut off keeps its old view. */
+void refreshElsewhere() {
+if (!refreshing()) { contactIndex = (contactIndex + 1) % contacts.size(); refresh(); }
+}
+
+boolean refreshing() {
     return refreshWanted || asking;
   }
 
@@ -125,14 +133,21 @@ final class TopicLink implements AutoCloseable {
       tryNextContact("the brokers have no topic ids; Kafka 3.1 or later is needed");
     } else {
       Map<Integer, Node> leaders = new TreeMap<>();
+Map<Integer, Integer> epochs = new TreeMap<>();
       for (MetadataResponse.PartitionMetadata partition : topic.partitionMetadata()) {
         partition
             .leaderId
             .map(metadata.brokersById()::get)
             .ifPresent(leader -> leaders.put(partition.partition(), leader));
-      }
-      layout = new Layout(topic.topicId(), topic.partitionMetadata().size(), leaders);
-      problem = null;
+partition.leaderEpoch.ifPresent(epoch -> epochs.put(partition.partition(), epoch));
+}
+Layout told = new Layout(topic.topicId(), topic.partitionMetadata().size(), leaders, epochs);
+if (layout != null && told.isOlderThan(layout)) {
+tryNextContact("a broker names older leaders of topic \"" + topic() + "\" than before");
+} else {
+layout = told;
+problem = null;
+}
     }
   }
 
