@@ -42,6 +42,8 @@ public final class AvroToJson {
   private static final int MAX_DEPTH = 100;
   private static final int MAX_BYTES = 32 << 20;
   private static final int MAX_DECIMAL_BYTES = 1024;
+private static final int MAX_INT_BYTES = 5;
+private static final int MAX_LONG_BYTES = 10;
 
   private final Map<Schema, SerializedString[]> fieldNames = new WeakHashMap<>();
   private Text text = new Text();
@@ -92,15 +94,20 @@ public final class AvroToJson {
     check(depth < MAX_DEPTH && text.size() < MAX_BYTES, "it is too deep or too large");
     switch (schema.getType()) {
       case NULL -> json.writeNull();
-      case BOOLEAN -> json.writeBoolean(in.get() != 0);
-      case INT, LONG -> writeInteger(schema.getLogicalType(), ByteUtils.readVarlong(in));
+      case BOOLEAN -> {
+byte value = in.get();
+check(value == 0 || value == 1, "a boolean is neither 0 nor 1");
+json.writeBoolean(value == 1);
+}
+      case INT -> writeInteger(schema.getLogicalType(), readInt(in));
+case LONG -> writeInteger(schema.getLogicalType(), readLong(in));
       case FLOAT -> json.writeNumber(in.getFloat());
       case DOUBLE -> json.writeNumber(in.getDouble());
       case STRING -> {
-        int start = skip(ByteUtils.readVarlong(in), in);
+        int start = skip(readLong(in), in);
         json.writeUTF8String(in.array(), start, in.position() - start);
       }
-      case BYTES -> writeBytes(schema.getLogicalType(), take(ByteUtils.readVarlong(in), in));
+      case BYTES -> writeBytes(schema.getLogicalType(), take(readLong(in), in));
       case FIXED -> writeBytes(schema.getLogicalType(), take(schema.getFixedSize(), in));
       case ENUM -> json.writeString(pick(schema.getEnumSymbols(), in));
       case UNION -> write(pick(schema.getTypes(), in), in, depth + 1);
@@ -123,7 +130,7 @@ public final class AvroToJson {
         forEachItem(
             in,
             () -> {
-              json.writeName(new String(take(ByteUtils.readVarlong(in), in), UTF_8));
+              json.writeName(readKey(in));
               write(schema.getValueType(), in, depth + 1);
             });
         json.writeEndObject();
@@ -174,23 +181,42 @@ public final class AvroToJson {
   }
 
   private static void forEachItem(ByteBuffer in, Runnable item) {
-    for (long count = ByteUtils.readVarlong(in); count != 0; count = ByteUtils.readVarlong(in)) {
-      if (count < 0) {
-        var _ = ByteUtils.readVarlong(in); // The block's size in bytes.
-      }
+    for (long count = readLong(in); count != 0; count = readLong(in)) {
+      if (count < 0) { check(readLong(in) >= 0, "a block has a negative size"); }
       for (long left = Math.absExact(count); left > 0; left--) {
         item.run();
       }
     }
   }
 
-  private static <T> T pick(List<T> choices, ByteBuffer in) {
-    long index = ByteUtils.readVarlong(in);
+  private static String readKey(ByteBuffer in) {
+byte[] key = take(readLong(in), in);
+String name = new String(key, UTF_8);
+check(Arrays.equals(key, name.getBytes(UTF_8)), "a map's key is not valid UTF-8");
+return name;
+}
+
+private static <T> T pick(List<T> choices, ByteBuffer in) {
+    int index = readInt(in);
     check(index >= 0 && index < choices.size(), "a union or an enum has no such choice");
-    return choices.get((int) index);
+    return choices.get(index);
   }
 
-  private static byte[] take(long length, ByteBuffer in) {
+  private static int readInt(ByteBuffer in) {
+int start = in.position();
+long value = readLong(in);
+check(value == (int) value && in.position() - start <= MAX_INT_BYTES, "an int has over 32 bits");
+return (int) value;
+}
+
+private static long readLong(ByteBuffer in) {
+int start = in.position();
+long value = ByteUtils.readVarlong(in);
+check(in.position() - start < MAX_LONG_BYTES || in.get(in.position() - 1) <= 1, "a long has over 64 bits");
+return value;
+}
+
+private static byte[] take(long length, ByteBuffer in) {
     int start = skip(length, in);
     return Arrays.copyOfRange(in.array(), start, in.position());
   }

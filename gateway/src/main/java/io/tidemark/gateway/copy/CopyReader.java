@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 public final class CopyReader {
   private static final int BATCH_ROWS = 1024;
   private static final int MAX_LINE_BYTES = 16 << 20;
-  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
+  static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
   /** A title and a few notes may stand above a spreadsheet's header. */
   private static final int ROWS_THAT_MAY_BE_HEADERS = 10;
@@ -40,7 +40,9 @@ public final class CopyReader {
   private boolean quoted;
   private boolean escaped;
   private boolean afterCarriageReturn;
-  private boolean sawEndMarker;
+  private boolean sawLineFeed;
+private boolean sawLoneCarriageReturn;
+private boolean sawEndMarker;
 
   /**
    * Makes a reader.
@@ -71,12 +73,10 @@ public final class CopyReader {
   }
 
   public void read(byte[] chunk) {
-    for (int i = 0; i < chunk.length && !sawEndMarker; i++) {
-      byte b = chunk[i];
+    for (byte b : chunk) {
       boolean breaksLine = (b == '\n' || b == '\r') && !quoted && !escaped;
-      if (!breaksLine) {
-        append(b);
-      } else if (b == '\r' || !afterCarriageReturn) {
+      if (afterCarriageReturn || (breaksLine && b == '\n')) { noteLineEnd(breaksLine && b == '\n'); }
+if (!breaksLine) { append(b); } else if (b == '\r' || !afterCarriageReturn) {
         endLine();
       }
       afterCarriageReturn = breaksLine && b == '\r';
@@ -94,7 +94,16 @@ public final class CopyReader {
     flush();
   }
 
-  private void append(byte b) {
+  /** Among lines that end with LF, a lone CR belongs to a value and would split it in two. */
+private void noteLineEnd(boolean lineFeed) {
+sawLineFeed |= lineFeed;
+sawLoneCarriageReturn |= !lineFeed;
+if (sawLineFeed && sawLoneCarriageReturn) {
+throw badLine(SqlState.BAD_COPY_FILE_FORMAT, "some lines end with a lone carriage return and some do not; quote or escape one that is part of a value", afterCarriageReturn ? linesRead : linesRead + 1);
+}
+}
+
+private void append(byte b) {
     if (length == line.length) {
       if (length >= MAX_LINE_BYTES) {
         throw badLine(SqlState.PROGRAM_LIMIT_EXCEEDED, "line exceeds 16 MiB", linesRead + 1);
@@ -120,7 +129,11 @@ public final class CopyReader {
 
   private void endLine() {
     linesRead++;
-    sawEndMarker = isEndMarker(line, 0, length);
+    if (sawEndMarker && length > 0) {
+// PostgreSQL drops the rest in silence.
+throw badLine(SqlState.BAD_COPY_FILE_FORMAT, "data follows the end marker \\.; quote or escape it if it is a value", linesRead);
+}
+sawEndMarker |= isEndMarker(line, 0, length);
     if (!sawEndMarker) {
       try {
         readLine(splitter.split(line, length));

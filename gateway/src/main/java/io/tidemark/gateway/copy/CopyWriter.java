@@ -1,5 +1,7 @@
 package io.tidemark.gateway.copy;
 
+import java.util.Arrays;
+
 import io.netty.buffer.ByteBuf;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -65,7 +67,7 @@ public final class CopyWriter {
     for (int at = from; at < to; at++) {
       byte b = fields.data[at];
       int control = b < ' ' ? CONTROLS.indexOf(b) : -1;
-      if (control >= 0 || b == '\\' || b == options.delimiter()) {
+      if (control >= 0 || (at == from && startsWithMark(from, to)) || b == '\\' || b == options.delimiter()) {
         out.writeByte('\\');
       }
       out.writeByte(control >= 0 ? CONTROL_LETTERS.charAt(control) : b);
@@ -88,14 +90,20 @@ public final class CopyWriter {
     out.writeByte(options.quote());
   }
 
-  private boolean needsQuotes(int from, int to) {
+  /** Unprotected at the start of the data, it would be read as a byte-order mark and dropped. */
+private boolean startsWithMark(int from, int to) {
+byte[] mark = CopyReader.BYTE_ORDER_MARK;
+return Arrays.equals(fields.data, from, Math.min(to, from + mark.length), mark, 0, mark.length);
+}
+
+private boolean needsQuotes(int from, int to) {
     for (int at = from; at < to; at++) {
       byte b = fields.data[at];
       if (b == options.delimiter() || b == options.quote() || b == '\n' || b == '\r') {
         return true;
       }
     }
-    return options.meansNull(fields.data, from, to)
+    return startsWithMark(from, to) || options.meansNull(fields.data, from, to)
         || (fields.size == 1 && CopyReader.isEndMarker(fields.data, from, to));
   }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.gateway.copy;
 
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+
 import io.tidemark.types.BytesVector;
 
 /**
@@ -76,7 +79,10 @@ final class FieldSplitter {
       return readNumber(8, 3);
     }
     byte b = line[at++];
-    if (b == 'x' && isDigit(at, 16)) {
+    if (b == '.') {
+throw new SqlException(SqlState.BAD_COPY_FILE_FORMAT, "the end marker \\. is not alone on its line");
+}
+if (b == 'x' && isDigit(at, 16)) {
       return readNumber(16, 2);
     }
     int control = CopyWriter.CONTROL_LETTERS.indexOf(b);

@@ -10,6 +10,7 @@ import io.tidemark.types.DoubleVector;
 import io.tidemark.types.Interval;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.ObjectVector;
+import io.tidemark.types.InputLimit;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -143,15 +144,16 @@ public final class BinaryFormat {
     if (dimensions > 1 || in.readInt() != 1) {
       throw SqlException.unsupported("an array with several dimensions or another lower bound");
     }
-    for (int i = 0; i < size; i++) {
+    InputLimit limit = new InputLimit();
+for (int i = 0; i < size; i++) {
       int length = in.readInt();
       if (length == NULL_LENGTH) {
         array.addNull();
       } else if (length < 0) {
         throw malformed(type);
       } else {
-        read(element, in.readSlice(length), array);
-      }
+        read(element, in.readSlice(length), array); }
+limit.countLast(array);
     }
     return array;
   }

@@ -8,6 +8,7 @@ import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Prepared;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.types.Batch;
+import io.tidemark.types.InputLimit;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -119,15 +120,16 @@ final class ExtendedQuery {
     }
     formats.checkCovers(count, "parameters");
     Vector[] parameters = Batch.vectorsOf(types);
-    for (int i = 0; i < count; i++) {
+    InputLimit limit = new InputLimit();
+for (int i = 0; i < count; i++) {
       int length = message.int32();
       if (length == NULL_LENGTH) {
         parameters[i].addNull();
       } else if (formats.isBinary(i)) {
         BinaryFormat.read(types.get(i), message.slice(length), parameters[i]);
       } else {
-        TextFormat.parse(types.get(i), message.bytes(length), 0, length, parameters[i]);
-      }
+        TextFormat.parse(types.get(i), message.bytes(length), 0, length, parameters[i]); }
+limit.countLast(parameters[i]);
     }
     return parameters;
   }

@@ -32,7 +32,7 @@ class CopyFormatTest {
 
   @Test
   void readsTheEscapesOfTextFormat() {
-    assertThat(read(TEXT, "\\N\t\\\\N\r\n\\101\\x42\\t\t\\q\n\\.\nignored"))
+    assertThat(read(TEXT, "\\N\t\\\\N\r\n\\101\\x42\\t\t\\q\n\\.\n\n"))
         .containsExactly(null, "\\N", "AB\t", "q");
   }
 
@@ -69,7 +69,19 @@ class CopyFormatTest {
         .hasMessageStartingWith("the header has (a, c)");
   }
 
-  private static Map<String, String> withHeader(String value) {
+  @Test
+void aHeaderMayNotPutOneColumnsNameOverAnother() {
+assertThatThrownBy(() -> read(withHeader("true"), "b,other\ny,x")).hasMessageStartingWith("the header has (b, other)");
+}
+
+@Test
+void rowsAreNeitherDroppedNorSplitInSilence() {
+assertThatThrownBy(() -> read(CSV, "x,y\n\\.\nz,w\n")).hasMessageContainingAll("data follows the end marker", "line 3");
+assertThatThrownBy(() -> read(CSV, "x,y\nz,w\rv,u\n")).hasMessageContainingAll("lone carriage return", "line 2");
+assertThat(read(CSV, "x,y\rz,w\r")).containsExactly("x", "y", "z", "w");
+}
+
+private static Map<String, String> withHeader(String value) {
     return Map.of("format", "csv", "header", value);
   }
 

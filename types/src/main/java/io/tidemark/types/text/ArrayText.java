@@ -1,5 +1,8 @@
 package io.tidemark.types.text;
 
+import io.tidemark.types.ObjectVector;
+
+import io.tidemark.types.InputLimit;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -26,12 +29,14 @@ final class ArrayText {
       throw SqlException.unsupported("an array with explicit bounds");
     }
     Vector array = Vector.of(element);
-    expect('{');
+    InputLimit limit = new InputLimit();
+expect('{');
     if (nextVisible() != '}') {
       TextFormat.parse(element, readElement(), array);
-      while (nextVisible() == ',') {
-        at++;
-        TextFormat.parse(element, readElement(), array);
+limit.countLast(array);
+while (nextVisible() == ',') {
+        at++; TextFormat.parse(element, readElement(), array);
+limit.countLast(array);
       }
     }
     expect('}');
@@ -55,7 +60,7 @@ final class ArrayText {
       at += escape ? 1 : 0;
       escaped |= escape;
       value.append(peek());
-      kept = quoted || escape || peek() > ' ' ? value.length() : kept;
+      kept = quoted || escape || !isSpace(peek()) ? value.length() : kept;
       at++;
     }
     at += quoted ? 1 : 0;
@@ -74,13 +79,17 @@ final class ArrayText {
   }
 
   private char nextVisible() {
-    while (peek() <= ' ') {
+    while (isSpace(peek())) {
       at++;
     }
     return peek();
   }
 
-  private char peek() {
+  private static boolean isSpace(int c) {
+return c == ' ' || (c >= '\t' && c <= '\r');
+}
+
+private char peek() {
     if (at >= text.length()) {
       throw malformed();
     }
@@ -105,7 +114,7 @@ final class ArrayText {
     boolean plain =
         !value.isEmpty()
             && !value.equalsIgnoreCase("null")
-            && value.chars().noneMatch(c -> "{},\"\\ \t\n\r\f\013".indexOf(c) >= 0);
+            && value.chars().noneMatch(c -> isSpace(c) || "{},\"\\".indexOf(c) >= 0);
     return plain ? value : '"' + value.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
   }
 }

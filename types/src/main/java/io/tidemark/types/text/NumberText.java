@@ -1,5 +1,6 @@
 package io.tidemark.types.text;
 
+import ch.randelshofer.fastdoubleparser.JavaBigDecimalParser;
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import ch.randelshofer.fastdoubleparser.JavaFloatParser;
 import io.tidemark.types.BytesVector;
@@ -107,7 +108,8 @@ final class NumberText {
       throw Decimals.overflow();
     }
     try {
-      return Decimals.checked(new BigDecimal(number));
+      // The JDK's own parser takes quadratic time.
+return Decimals.checked(JavaBigDecimalParser.parseBigDecimal(number));
     } catch (NumberFormatException exponentBeyondInt) {
       throw Decimals.overflow();
     }

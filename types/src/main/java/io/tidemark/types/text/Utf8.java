@@ -24,10 +24,7 @@ public final class Utf8 {
 
   /** Returns how many bytes of valid text the type keeps: only spaces may exceed its length. */
   static int checkedLength(SqlType type, byte[] utf8, int from, int to) {
-    if (!isValid(utf8, from, to)) {
-      throw new SqlException(
-          SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
-    }
+    check(utf8, from, to);
     if (type.precision() == SqlType.ANY) {
       return to - from;
     }
@@ -42,7 +39,12 @@ public final class Utf8 {
     return end - from;
   }
 
-  /** Returns whether bytes are UTF-8 with no NUL. */
+  /** Refuses bytes that are not UTF-8, or hold a NUL. */
+public static void check(byte[] utf8, int from, int to) {
+if (!isValid(utf8, from, to)) { throw new SqlException( SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\""); }
+}
+
+/** Returns whether bytes are UTF-8 with no NUL. */
   public static boolean isValid(byte[] utf8, int from, int to) {
     int at = from;
     while (at < to) {

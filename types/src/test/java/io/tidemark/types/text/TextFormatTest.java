@@ -1,5 +1,8 @@
 package io.tidemark.types.text;
 
+import java.util.List;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -117,4 +120,12 @@ class TextFormatTest {
       assertThat(Utf8.isValid(text, 0, text.length)).isEqualTo(Arrays.equals(text, again));
     }
   }
+
+@Test
+void aShortArrayCannotFillTheHeap() {
+SqlType type = SqlType.arrayOf(SqlType.NUMERIC);
+for (String elements : List.of("1e20000,".repeat(3000), "1,".repeat(1_000_000))) {
+assertThatThrownBy(() -> TextFormat.parse(type, "{" + elements + "1}")).hasMessageContaining("can be read at once");
+}
+}
 }
