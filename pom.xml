@@ -38,6 +38,7 @@
     <module>bench</module>
     <module>simulation</module>
     <module>checker</module>
+    <module>fuzz</module>
     <module>system-tests</module>
   </modules>
 
@@ -288,6 +289,11 @@
         <groupId>org.apache.avro</groupId>
         <artifactId>avro</artifactId>
         <version>1.12.2</version>
+      </dependency>
+      <dependency>
+        <groupId>com.code-intelligence</groupId>
+        <artifactId>jazzer</artifactId>
+        <version>0.30.0</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

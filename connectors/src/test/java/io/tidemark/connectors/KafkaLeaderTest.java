@@ -1,9 +1,8 @@
 package io.tidemark.connectors;
 
-import io.tidemark.testkit.FreePorts;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.KafkaBroker;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,11 +33,15 @@ class KafkaLeaderTest {
   void readingMovesToTheNewLeaderThoughTheOldOneStillAnswers(@TempDir Path dir) throws Exception {
     int port = FreePorts.range(2);
     Map<String, String> strict = Map.of("replica.lag.time.max.ms", "2000");
-    try (var first = KafkaBroker.start(new KafkaBroker.Options(dir.resolve("1"), port, port + 1, 512, null, strict));
+    try (var first =
+            KafkaBroker.start(
+                new KafkaBroker.Options(dir.resolve("1"), port, port + 1, 512, null, strict));
         var _ = first.startSecond(dir.resolve("2"), LAGGING);
         Admin admin = first.admin();
         TestTopic topic = new TestTopic(first.address(), PARTITION.topic())) {
-      TestTopic.await(() -> admin.describeCluster().nodes().toCompletionStage().toCompletableFuture().join().size() == 2);
+      TestTopic.await(() ->
+          admin.describeCluster().nodes().toCompletionStage().toCompletableFuture().join().size()
+              == 2);
       admin.createTopics(List.of(new NewTopic(topic.name, Map.of(0, List.of(2, 1))))).all().get();
       topic.seek(0, 0);
       topic.write(0, 1);

@@ -34,23 +34,25 @@ class RestartRuleTest {
     assertThat(cluster.elections).isEqualTo(1);
   }
 
-  /** The leader then offers it a snapshot that is older than the state that it was admitted with. */
-@Test
-void aVoterThatAQuorumAdmitsAfterALongAbsenceGetsTheNextRecords() {
-for (int seed = 0; seed < 8; seed++) {
-var cluster = TestCluster.running(seed, 5);
-SimulatedNode returning = cluster.followers().getFirst();
-cluster.followers().getLast().crash();
-returning.crash();
-cluster.simulation.runFor(Duration.ofMillis(3000 + 100 * seed));
-returning.start();
-cluster.simulation.await("its admission", SECOND, () -> cluster.isCaughtUp(returning));
-cluster.awaitHealth(Duration.ofMillis(250));
-}
-}
+  /**
+   * The leader then offers it a snapshot that is older than the state that it was admitted with.
+   */
+  @Test
+  void aVoterThatAQuorumAdmitsAfterALongAbsenceGetsTheNextRecords() {
+    for (int seed = 0; seed < 8; seed++) {
+      var cluster = TestCluster.running(seed, 5);
+      SimulatedNode returning = cluster.followers().getFirst();
+      cluster.followers().getLast().crash();
+      returning.crash();
+      cluster.simulation.runFor(Duration.ofMillis(3000 + 100 * seed));
+      returning.start();
+      cluster.simulation.await("its admission", SECOND, () -> cluster.isCaughtUp(returning));
+      cluster.awaitHealth(Duration.ofMillis(250));
+    }
+  }
 
-@Test
-void anOldDiskCannotElectAVoterThatMissedRecords() {
+  @Test
+  void anOldDiskCannotElectAVoterThatMissedRecords() {
     var cluster = TestCluster.running(2, 3);
     SimulatedNode leader = cluster.leader();
     SimulatedNode behind = cluster.followers().getFirst();

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaBroker implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(90);
   private static final String HOST = "127.0.0.1";
-private static final String CLUSTER_ID = Uuid.randomUuid().toString();
+  private static final String CLUSTER_ID = Uuid.randomUuid().toString();
 
   /**
    * How to run a broker.
@@ -72,16 +72,17 @@ private static final String CLUSTER_ID = Uuid.randomUuid().toString();
   }
 
   /** Starts a further broker, with the id 2, in this one's cluster. */
-public KafkaBroker startSecond(Path dir, Map<String, String> settings) {
-int port = FreePorts.range(1);
-Map<String, String> all = new TreeMap<>(settings);
-all.put("node.id", "2");
-all.put("process.roles", "broker");
-all.put("listeners", "PLAINTEXT://" + HOST + ":" + port);
-return start(new Options(dir, port, options.controllerPort(), options.heapMegabytes(), null, all));
-}
+  public KafkaBroker startSecond(Path dir, Map<String, String> settings) {
+    int port = FreePorts.range(1);
+    Map<String, String> all = new TreeMap<>(settings);
+    all.put("node.id", "2");
+    all.put("process.roles", "broker");
+    all.put("listeners", "PLAINTEXT://" + HOST + ":" + port);
+    return start(
+        new Options(dir, port, options.controllerPort(), options.heapMegabytes(), null, all));
+  }
 
-public long pid() {
+  public long pid() {
     return requireNonNull(process, "the broker is stopped").pid();
   }
 
@@ -178,7 +179,7 @@ public long pid() {
   }
 
   private void format(Path settings) throws IOException, InterruptedException {
-    
+
     Process tool =
         launch("kafka.tools.StorageTool", "format", "-t", CLUSTER_ID, "-c", settings.toString());
     if (tool.waitFor() != 0) {

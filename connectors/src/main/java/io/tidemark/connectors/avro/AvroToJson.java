@@ -42,8 +42,8 @@ public final class AvroToJson {
   private static final int MAX_DEPTH = 100;
   private static final int MAX_BYTES = 32 << 20;
   private static final int MAX_DECIMAL_BYTES = 1024;
-private static final int MAX_INT_BYTES = 5;
-private static final int MAX_LONG_BYTES = 10;
+  private static final int MAX_INT_BYTES = 5;
+  private static final int MAX_LONG_BYTES = 10;
 
   private final Map<Schema, SerializedString[]> fieldNames = new WeakHashMap<>();
   private Text text = new Text();
@@ -95,12 +95,12 @@ private static final int MAX_LONG_BYTES = 10;
     switch (schema.getType()) {
       case NULL -> json.writeNull();
       case BOOLEAN -> {
-byte value = in.get();
-check(value == 0 || value == 1, "a boolean is neither 0 nor 1");
-json.writeBoolean(value == 1);
-}
+        byte value = in.get();
+        check(value == 0 || value == 1, "a boolean is neither 0 nor 1");
+        json.writeBoolean(value == 1);
+      }
       case INT -> writeInteger(schema.getLogicalType(), readInt(in));
-case LONG -> writeInteger(schema.getLogicalType(), readLong(in));
+      case LONG -> writeInteger(schema.getLogicalType(), readLong(in));
       case FLOAT -> json.writeNumber(in.getFloat());
       case DOUBLE -> json.writeNumber(in.getDouble());
       case STRING -> {
@@ -182,7 +182,9 @@ case LONG -> writeInteger(schema.getLogicalType(), readLong(in));
 
   private static void forEachItem(ByteBuffer in, Runnable item) {
     for (long count = readLong(in); count != 0; count = readLong(in)) {
-      if (count < 0) { check(readLong(in) >= 0, "a block has a negative size"); }
+      if (count < 0) {
+        check(readLong(in) >= 0, "a block has a negative size");
+      }
       for (long left = Math.absExact(count); left > 0; left--) {
         item.run();
       }
@@ -190,33 +192,36 @@ case LONG -> writeInteger(schema.getLogicalType(), readLong(in));
   }
 
   private static String readKey(ByteBuffer in) {
-byte[] key = take(readLong(in), in);
-String name = new String(key, UTF_8);
-check(Arrays.equals(key, name.getBytes(UTF_8)), "a map's key is not valid UTF-8");
-return name;
-}
+    byte[] key = take(readLong(in), in);
+    String name = new String(key, UTF_8);
+    check(Arrays.equals(key, name.getBytes(UTF_8)), "a map's key is not valid UTF-8");
+    return name;
+  }
 
-private static <T> T pick(List<T> choices, ByteBuffer in) {
+  private static <T> T pick(List<T> choices, ByteBuffer in) {
     int index = readInt(in);
     check(index >= 0 && index < choices.size(), "a union or an enum has no such choice");
     return choices.get(index);
   }
 
   private static int readInt(ByteBuffer in) {
-int start = in.position();
-long value = readLong(in);
-check(value == (int) value && in.position() - start <= MAX_INT_BYTES, "an int has over 32 bits");
-return (int) value;
-}
+    int start = in.position();
+    long value = readLong(in);
+    check(
+        value == (int) value && in.position() - start <= MAX_INT_BYTES, "an int has over 32 bits");
+    return (int) value;
+  }
 
-private static long readLong(ByteBuffer in) {
-int start = in.position();
-long value = ByteUtils.readVarlong(in);
-check(in.position() - start < MAX_LONG_BYTES || in.get(in.position() - 1) <= 1, "a long has over 64 bits");
-return value;
-}
+  private static long readLong(ByteBuffer in) {
+    int start = in.position();
+    long value = ByteUtils.readVarlong(in);
+    check(
+        in.position() - start < MAX_LONG_BYTES || in.get(in.position() - 1) <= 1,
+        "a long has over 64 bits");
+    return value;
+  }
 
-private static byte[] take(long length, ByteBuffer in) {
+  private static byte[] take(long length, ByteBuffer in) {
     int start = skip(length, in);
     return Arrays.copyOfRange(in.array(), start, in.position());
   }

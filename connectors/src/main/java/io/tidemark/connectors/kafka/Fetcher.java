@@ -1,8 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import io.tidemark.runtime.Clock;
@@ -29,17 +26,19 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps partitions' buffers filled, with one fetch in flight to each leader.
  *
  * <p>Fetches name the topic by its id, so a broker cannot answer from a recreated topic, and name
- * the last leader epoch seen, so a broker tells us if it has replaced records that we have read. They
- * name the leader's own epoch too, or a broker that no longer leads would go on answering.
+ * the last leader epoch seen, so a broker tells us if it has replaced records that we have read.
+ * They name the leader's own epoch too, or a broker that no longer leads would go on answering.
  */
 final class Fetcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
-private static final short FIRST_VERSION_WITH_TOPIC_IDS = 13;
+  private static final short FIRST_VERSION_WITH_TOPIC_IDS = 13;
 
   /** Shared by all partitions. One is fetched while it holds less than its share. */
   private static final int BUDGET_BYTES = 8 << 20;
@@ -64,20 +63,20 @@ private static final short FIRST_VERSION_WITH_TOPIC_IDS = 13;
 
   private static final int MAX_DAMAGED_FETCHES = 3;
 
-/** How often to ask again a broker that knows of fewer leaders than the records read show. */
-private static final int MAX_OUTDATED_FETCHES = 200;
+  /** How often to ask again a broker that knows of fewer leaders than the records read show. */
+  private static final int MAX_OUTDATED_FETCHES = 200;
 
-/** A leader that is cut off from its cluster gives no error, and no new records either. */
-private static final long SECOND_OPINION_NANOS = Duration.ofSeconds(30).toNanos();
+  /** A leader that is cut off from its cluster gives no error, and no new records either. */
+  private static final long SECOND_OPINION_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final TopicLink link;
   private final Clock clock;
   private final Set<PartitionBuffer> inFlight = new HashSet<>();
   private final Map<Integer, Integer> damagedFetches = new HashMap<>();
   private int outdatedFetches;
-private Errors lastRefusal = Errors.NONE;
-private long secondOpinionNanos;
-private long lastPollNanos;
+  private Errors lastRefusal = Errors.NONE;
+  private long secondOpinionNanos;
+  private long lastPollNanos;
   private long nextFetchNanos;
   private long aimNanos;
   private OptionalLong otherIdSinceNanos = OptionalLong.empty();
@@ -90,7 +89,7 @@ private long lastPollNanos;
     lastPollNanos = clock.nanos() - QUIET_NANOS;
     nextFetchNanos = clock.nanos();
     aimNanos = clock.nanos();
-secondOpinionNanos = clock.nanos();
+    secondOpinionNanos = clock.nanos();
   }
 
   /** Lets no fetch wait past an instant. */
@@ -104,12 +103,12 @@ secondOpinionNanos = clock.nanos();
       return;
     }
     lastPollNanos = clock.nanos();
-if (lastPollNanos - secondOpinionNanos > SECOND_OPINION_NANOS) {
-secondOpinionNanos = lastPollNanos;
-outdatedFetches = 0;
-link.refreshElsewhere();
-}
-link.poll();
+    if (lastPollNanos - secondOpinionNanos > SECOND_OPINION_NANOS) {
+      secondOpinionNanos = lastPollNanos;
+      outdatedFetches = 0;
+      link.refreshElsewhere();
+    }
+    link.poll();
     if (failure != null) {
       throw failure;
     }
@@ -195,7 +194,8 @@ link.poll();
               partition.backlog().oldestMillis() == Backlog.UNKNOWN
                   ? Math.min(share, FIRST_SHARE_BYTES)
                   : share,
-              Optional.ofNullable(layout.leaderEpochs().get(partition.index)), partition.lastFetchedEpoch()));
+              Optional.ofNullable(layout.leaderEpochs().get(partition.index)),
+              partition.lastFetchedEpoch()));
     }
     inFlight.addAll(partitions);
     FetchRequest.Builder request =
@@ -217,7 +217,8 @@ link.poll();
     return left > 0 ? (int) Math.min(left, MAX_WAIT_MILLIS) : MAX_WAIT_MILLIS;
   }
 
-  private void onAnswer(Layout layout, Map<Integer, PartitionBuffer> asked, ClientResponse response) {
+  private void onAnswer(
+      Layout layout, Map<Integer, PartitionBuffer> asked, ClientResponse response) {
     asked.values().removeIf(partition -> !inFlight.remove(partition));
     if (response.versionMismatch() != null) {
       failure = new UnreadableLog("Kafka 3.1 or later is needed");
@@ -240,14 +241,17 @@ link.poll();
     }
   }
 
-  private void take(Layout layout, PartitionBuffer partition, PartitionData data) throws UnreadableLog {
+  private void take(Layout layout, PartitionBuffer partition, PartitionData data)
+      throws UnreadableLog {
     Errors error = Errors.forCode(data.errorCode());
     long offset = partition.fetchOffset();
-    if (error == Errors.OFFSET_OUT_OF_RANGE && isOutdated(layout, partition) && ++outdatedFetches < MAX_OUTDATED_FETCHES) {
-link.refreshElsewhere();
-retryLater();
-return;
-} else if (error == Errors.OFFSET_OUT_OF_RANGE) {
+    if (error == Errors.OFFSET_OUT_OF_RANGE
+        && isOutdated(layout, partition)
+        && ++outdatedFetches < MAX_OUTDATED_FETCHES) {
+      link.refreshElsewhere();
+      retryLater();
+      return;
+    } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
       throw new UnreadableLog(
           "offset "
               + offset
@@ -257,11 +261,11 @@ return;
           "the log was truncated to offset %d after it had been read up to %d"
               .formatted(data.divergingEpoch().endOffset(), offset));
     } else if (error != Errors.NONE) {
-if (error != lastRefusal && !(error.exception() instanceof RetriableException)) {
-lastRefusal = error;
-LOG.warn("A broker refuses to serve topic {}: {}", link.topic(), error.message());
-}
-retryLater();
+      if (error != lastRefusal && !(error.exception() instanceof RetriableException)) {
+        lastRefusal = error;
+        LOG.warn("A broker refuses to serve topic {}: {}", link.topic(), error.message());
+      }
+      retryLater();
       return;
     }
     try {
@@ -275,10 +279,11 @@ retryLater();
   }
 
   private static boolean isOutdated(Layout layout, PartitionBuffer partition) {
-return partition.lastFetchedEpoch().orElse(0) > layout.leaderEpochs().getOrDefault(partition.index, Integer.MAX_VALUE);
-}
+    return partition.lastFetchedEpoch().orElse(0)
+        > layout.leaderEpochs().getOrDefault(partition.index, Integer.MAX_VALUE);
+  }
 
-private void retryLater() {
+  private void retryLater() {
     link.refresh();
     nextFetchNanos = clock.nanos() + ERROR_PAUSE_NANOS;
   }

@@ -1,12 +1,11 @@
 package io.tidemark.connectors.kafka;
 
-import org.apache.kafka.common.record.TimestampType;
-
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -144,12 +143,17 @@ final class PartitionBuffer {
         : new Backlog(0, SourceReader.UNLIMITED);
   }
 
-  /** The base is the producer's time also if the broker's counts, and may be a cleaner's deadline. */
-private static long firstMillis(DefaultRecordBatch batch) {
-return batch.timestampType() == TimestampType.LOG_APPEND_TIME || batch.deleteHorizonMs().isPresent() ? batch.maxTimestamp() : batch.baseTimestamp();
-}
+  /**
+   * The base is the producer's time also if the broker's counts, and may be a cleaner's deadline.
+   */
+  private static long firstMillis(DefaultRecordBatch batch) {
+    return batch.timestampType() == TimestampType.LOG_APPEND_TIME
+            || batch.deleteHorizonMs().isPresent()
+        ? batch.maxTimestamp()
+        : batch.baseTimestamp();
+  }
 
-private @Nullable RecordCursor nextRecord(CursorPool cursors) throws UnreadableLog {
+  private @Nullable RecordCursor nextRecord(CursorPool cursors) throws UnreadableLog {
     while (cursor == null && !batches.isEmpty()) {
       DefaultRecordBatch batch = batches.remove();
       bufferedBytes -= batch.sizeInBytes();

@@ -23,14 +23,20 @@ final class TopicLink implements AutoCloseable {
    * One broker's description of the topic.
    *
    * @param leaders by partition; one that has no leader is absent
- * @param leaderEpochs by partition; each rises when its leader changes
- */
-record Layout(Uuid id, int partitions, Map<Integer, Node> leaders, Map<Integer, Integer> leaderEpochs) {
-String identity() { return id.toString(); }
+   * @param leaderEpochs by partition; each rises when its leader changes
+   */
+  record Layout(
+      Uuid id, int partitions, Map<Integer, Node> leaders, Map<Integer, Integer> leaderEpochs) {
+    String identity() {
+      return id.toString();
+    }
 
-boolean isOlderThan(Layout other) {
-return id.equals(other.id) && leaderEpochs.entrySet().stream().anyMatch(epoch -> epoch.getValue() < other.leaderEpochs.getOrDefault(epoch.getKey(), 0));
-}
+    boolean isOlderThan(Layout other) {
+      return id.equals(other.id)
+          && leaderEpochs.entrySet().stream()
+              .anyMatch(
+                  epoch -> epoch.getValue() < other.leaderEpochs.getOrDefault(epoch.getKey(), 0));
+    }
   }
 
   private final KafkaSource source;
@@ -78,11 +84,14 @@ return id.equals(other.id) && leaderEpochs.entrySet().stream().anyMatch(epoch ->
   }
 
   /** Asks another broker than last time, since one that is cut off keeps its old view. */
-void refreshElsewhere() {
-if (!refreshing()) { contactIndex = (contactIndex + 1) % contacts.size(); refresh(); }
-}
+  void refreshElsewhere() {
+    if (!refreshing()) {
+      contactIndex = (contactIndex + 1) % contacts.size();
+      refresh();
+    }
+  }
 
-boolean refreshing() {
+  boolean refreshing() {
     return refreshWanted || asking;
   }
 
@@ -133,21 +142,21 @@ boolean refreshing() {
       tryNextContact("the brokers have no topic ids; Kafka 3.1 or later is needed");
     } else {
       Map<Integer, Node> leaders = new TreeMap<>();
-Map<Integer, Integer> epochs = new TreeMap<>();
+      Map<Integer, Integer> epochs = new TreeMap<>();
       for (MetadataResponse.PartitionMetadata partition : topic.partitionMetadata()) {
         partition
             .leaderId
             .map(metadata.brokersById()::get)
             .ifPresent(leader -> leaders.put(partition.partition(), leader));
-partition.leaderEpoch.ifPresent(epoch -> epochs.put(partition.partition(), epoch));
-}
-Layout told = new Layout(topic.topicId(), topic.partitionMetadata().size(), leaders, epochs);
-if (layout != null && told.isOlderThan(layout)) {
-tryNextContact("a broker names older leaders of topic \"" + topic() + "\" than before");
-} else {
-layout = told;
-problem = null;
-}
+        partition.leaderEpoch.ifPresent(epoch -> epochs.put(partition.partition(), epoch));
+      }
+      Layout told = new Layout(topic.topicId(), topic.partitionMetadata().size(), leaders, epochs);
+      if (layout != null && told.isOlderThan(layout)) {
+        tryNextContact("a broker names older leaders of topic \"" + topic() + "\" than before");
+      } else {
+        layout = told;
+        problem = null;
+      }
     }
   }
 

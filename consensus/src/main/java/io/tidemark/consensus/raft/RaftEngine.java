@@ -1,7 +1,5 @@
 package io.tidemark.consensus.raft;
 
-import java.util.List;
-
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
@@ -22,6 +20,7 @@ import io.tidemark.runtime.Platform;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.random.RandomGenerator;
@@ -111,10 +110,13 @@ public final class RaftEngine {
       endCandidacyAfter(SPLIT_CANDIDACY);
     }
     // MicroRaft leaves the offer of a snapshot that it has passed unanswered, so the leader would
-// repeat it until its next snapshot. A heartbeat from that position gets the commit index back.
-Message.Raft answerable = message instanceof Message.Install offer && offer.position().index() < node.state().commitIndex()
- ? new Message.Append(offer.term(), offer.sequence(), offer.position(), List.of(), 0) : message;
-gate.receive(from, answerable, node::handle);
+    // repeat it until its next snapshot. A heartbeat from that position gets the commit index back.
+    Message.Raft answerable =
+        message instanceof Message.Install offer
+                && offer.position().index() < node.state().commitIndex()
+            ? new Message.Append(offer.term(), offer.sequence(), offer.position(), List.of(), 0)
+            : message;
+    gate.receive(from, answerable, node::handle);
   }
 
   /** Appends the operation if this voter still leads. */

@@ -41,8 +41,8 @@ public final class CopyReader {
   private boolean escaped;
   private boolean afterCarriageReturn;
   private boolean sawLineFeed;
-private boolean sawLoneCarriageReturn;
-private boolean sawEndMarker;
+  private boolean sawLoneCarriageReturn;
+  private boolean sawEndMarker;
 
   /**
    * Makes a reader.
@@ -75,8 +75,12 @@ private boolean sawEndMarker;
   public void read(byte[] chunk) {
     for (byte b : chunk) {
       boolean breaksLine = (b == '\n' || b == '\r') && !quoted && !escaped;
-      if (afterCarriageReturn || (breaksLine && b == '\n')) { noteLineEnd(breaksLine && b == '\n'); }
-if (!breaksLine) { append(b); } else if (b == '\r' || !afterCarriageReturn) {
+      if (afterCarriageReturn || (breaksLine && b == '\n')) {
+        noteLineEnd(breaksLine && b == '\n');
+      }
+      if (!breaksLine) {
+        append(b);
+      } else if (b == '\r' || !afterCarriageReturn) {
         endLine();
       }
       afterCarriageReturn = breaksLine && b == '\r';
@@ -95,15 +99,18 @@ if (!breaksLine) { append(b); } else if (b == '\r' || !afterCarriageReturn) {
   }
 
   /** Among lines that end with LF, a lone CR belongs to a value and would split it in two. */
-private void noteLineEnd(boolean lineFeed) {
-sawLineFeed |= lineFeed;
-sawLoneCarriageReturn |= !lineFeed;
-if (sawLineFeed && sawLoneCarriageReturn) {
-throw badLine(SqlState.BAD_COPY_FILE_FORMAT, "some lines end with a lone carriage return and some do not; quote or escape one that is part of a value", afterCarriageReturn ? linesRead : linesRead + 1);
-}
-}
+  private void noteLineEnd(boolean lineFeed) {
+    sawLineFeed |= lineFeed;
+    sawLoneCarriageReturn |= !lineFeed;
+    if (sawLineFeed && sawLoneCarriageReturn) {
+      throw badLine(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "some lines end with a lone carriage return and some do not; quote or escape one that is part of a value",
+          afterCarriageReturn ? linesRead : linesRead + 1);
+    }
+  }
 
-private void append(byte b) {
+  private void append(byte b) {
     if (length == line.length) {
       if (length >= MAX_LINE_BYTES) {
         throw badLine(SqlState.PROGRAM_LIMIT_EXCEEDED, "line exceeds 16 MiB", linesRead + 1);
@@ -130,10 +137,13 @@ private void append(byte b) {
   private void endLine() {
     linesRead++;
     if (sawEndMarker && length > 0) {
-// PostgreSQL drops the rest in silence.
-throw badLine(SqlState.BAD_COPY_FILE_FORMAT, "data follows the end marker \\.; quote or escape it if it is a value", linesRead);
-}
-sawEndMarker |= isEndMarker(line, 0, length);
+      // PostgreSQL drops the rest in silence.
+      throw badLine(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "data follows the end marker \\.; quote or escape it if it is a value",
+          linesRead);
+    }
+    sawEndMarker |= isEndMarker(line, 0, length);
     if (!sawEndMarker) {
       try {
         readLine(splitter.split(line, length));

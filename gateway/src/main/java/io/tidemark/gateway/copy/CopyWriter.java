@@ -1,12 +1,11 @@
 package io.tidemark.gateway.copy;
 
-import java.util.Arrays;
-
 import io.netty.buffer.ByteBuf;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.text.TextFormat;
+import java.util.Arrays;
 import java.util.List;
 
 /** Writes the lines of COPY TO. */
@@ -67,7 +66,10 @@ public final class CopyWriter {
     for (int at = from; at < to; at++) {
       byte b = fields.data[at];
       int control = b < ' ' ? CONTROLS.indexOf(b) : -1;
-      if (control >= 0 || (at == from && startsWithMark(from, to)) || b == '\\' || b == options.delimiter()) {
+      if (control >= 0
+          || (at == from && startsWithMark(from, to))
+          || b == '\\'
+          || b == options.delimiter()) {
         out.writeByte('\\');
       }
       out.writeByte(control >= 0 ? CONTROL_LETTERS.charAt(control) : b);
@@ -91,19 +93,20 @@ public final class CopyWriter {
   }
 
   /** Unprotected at the start of the data, it would be read as a byte-order mark and dropped. */
-private boolean startsWithMark(int from, int to) {
-byte[] mark = CopyReader.BYTE_ORDER_MARK;
-return Arrays.equals(fields.data, from, Math.min(to, from + mark.length), mark, 0, mark.length);
-}
+  private boolean startsWithMark(int from, int to) {
+    byte[] mark = CopyReader.BYTE_ORDER_MARK;
+    return Arrays.equals(fields.data, from, Math.min(to, from + mark.length), mark, 0, mark.length);
+  }
 
-private boolean needsQuotes(int from, int to) {
+  private boolean needsQuotes(int from, int to) {
     for (int at = from; at < to; at++) {
       byte b = fields.data[at];
       if (b == options.delimiter() || b == options.quote() || b == '\n' || b == '\r') {
         return true;
       }
     }
-    return startsWithMark(from, to) || options.meansNull(fields.data, from, to)
+    return startsWithMark(from, to)
+        || options.meansNull(fields.data, from, to)
         || (fields.size == 1 && CopyReader.isEndMarker(fields.data, from, to));
   }
 }

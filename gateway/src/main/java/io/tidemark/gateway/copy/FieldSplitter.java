@@ -1,9 +1,8 @@
 package io.tidemark.gateway.copy;
 
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-
-import io.tidemark.types.BytesVector;
 
 /**
  * Splits one line of COPY data into fields. This is not left to a CSV library because PostgreSQL's
@@ -80,9 +79,10 @@ final class FieldSplitter {
     }
     byte b = line[at++];
     if (b == '.') {
-throw new SqlException(SqlState.BAD_COPY_FILE_FORMAT, "the end marker \\. is not alone on its line");
-}
-if (b == 'x' && isDigit(at, 16)) {
+      throw new SqlException(
+          SqlState.BAD_COPY_FILE_FORMAT, "the end marker \\. is not alone on its line");
+    }
+    if (b == 'x' && isDigit(at, 16)) {
       return readNumber(16, 2);
     }
     int control = CopyWriter.CONTROL_LETTERS.indexOf(b);

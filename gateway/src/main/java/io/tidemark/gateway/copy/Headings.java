@@ -20,7 +20,10 @@ final class Headings {
   /** A header may use any names, unless it must match, but not one column's name for another. */
   void checkHeader(BytesVector fields, boolean mustMatch) {
     List<String> found = texts(fields);
-    boolean reordered = found.size() == names.size() && IntStream.range(0, found.size()).anyMatch(i -> !found.get(i).equals(names.get(i)) && names.contains(found.get(i)));
+    boolean reordered =
+        found.size() == names.size()
+            && IntStream.range(0, found.size())
+                .anyMatch(i -> !found.get(i).equals(names.get(i)) && names.contains(found.get(i)));
     if (reordered || (mustMatch && !found.equals(names))) {
       throw new SqlException(
           SqlState.BAD_COPY_FILE_FORMAT,

@@ -7,10 +7,10 @@ import io.netty.buffer.ByteBufUtil;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.DoubleVector;
+import io.tidemark.types.InputLimit;
 import io.tidemark.types.Interval;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.ObjectVector;
-import io.tidemark.types.InputLimit;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -145,15 +145,16 @@ public final class BinaryFormat {
       throw SqlException.unsupported("an array with several dimensions or another lower bound");
     }
     InputLimit limit = new InputLimit();
-for (int i = 0; i < size; i++) {
+    for (int i = 0; i < size; i++) {
       int length = in.readInt();
       if (length == NULL_LENGTH) {
         array.addNull();
       } else if (length < 0) {
         throw malformed(type);
       } else {
-        read(element, in.readSlice(length), array); }
-limit.countLast(array);
+        read(element, in.readSlice(length), array);
+      }
+      limit.countLast(array);
     }
     return array;
   }

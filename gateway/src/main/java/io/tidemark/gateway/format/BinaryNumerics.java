@@ -53,11 +53,14 @@ final class BinaryNumerics {
       throw BinaryFormat.malformed(SqlType.NUMERIC);
     }
     BigInteger digits = readDigits(in, count);
-int places = (count - 1 - weight) * DECIMALS_PER_DIGIT;
-// What lies wholly below the scale is dropped without computing a power of ten for it.
-if (digits.signum() == 0 || places - scale >= count * DECIMALS_PER_DIGIT) { return BigDecimal.valueOf(0, scale); }
+    int places = (count - 1 - weight) * DECIMALS_PER_DIGIT;
+    // What lies wholly below the scale is dropped without computing a power of ten for it.
+    if (digits.signum() == 0 || places - scale >= count * DECIMALS_PER_DIGIT) {
+      return BigDecimal.valueOf(0, scale);
+    }
 
-return new BigDecimal(sign == NEGATIVE ? digits.negate() : digits, places).setScale(scale, RoundingMode.DOWN);
+    return new BigDecimal(sign == NEGATIVE ? digits.negate() : digits, places)
+        .setScale(scale, RoundingMode.DOWN);
   }
 
   /** Reads by halves, since one digit at a time would take quadratic time for a long number. */

@@ -121,15 +121,16 @@ final class ExtendedQuery {
     formats.checkCovers(count, "parameters");
     Vector[] parameters = Batch.vectorsOf(types);
     InputLimit limit = new InputLimit();
-for (int i = 0; i < count; i++) {
+    for (int i = 0; i < count; i++) {
       int length = message.int32();
       if (length == NULL_LENGTH) {
         parameters[i].addNull();
       } else if (formats.isBinary(i)) {
         BinaryFormat.read(types.get(i), message.slice(length), parameters[i]);
       } else {
-        TextFormat.parse(types.get(i), message.bytes(length), 0, length, parameters[i]); }
-limit.countLast(parameters[i]);
+        TextFormat.parse(types.get(i), message.bytes(length), 0, length, parameters[i]);
+      }
+      limit.countLast(parameters[i]);
     }
     return parameters;
   }

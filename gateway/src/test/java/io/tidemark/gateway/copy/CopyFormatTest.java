@@ -70,18 +70,21 @@ class CopyFormatTest {
   }
 
   @Test
-void aHeaderMayNotPutOneColumnsNameOverAnother() {
-assertThatThrownBy(() -> read(withHeader("true"), "b,other\ny,x")).hasMessageStartingWith("the header has (b, other)");
-}
+  void aHeaderMayNotPutOneColumnsNameOverAnother() {
+    assertThatThrownBy(() -> read(withHeader("true"), "b,other\ny,x"))
+        .hasMessageStartingWith("the header has (b, other)");
+  }
 
-@Test
-void rowsAreNeitherDroppedNorSplitInSilence() {
-assertThatThrownBy(() -> read(CSV, "x,y\n\\.\nz,w\n")).hasMessageContainingAll("data follows the end marker", "line 3");
-assertThatThrownBy(() -> read(CSV, "x,y\nz,w\rv,u\n")).hasMessageContainingAll("lone carriage return", "line 2");
-assertThat(read(CSV, "x,y\rz,w\r")).containsExactly("x", "y", "z", "w");
-}
+  @Test
+  void rowsAreNeitherDroppedNorSplitInSilence() {
+    assertThatThrownBy(() -> read(CSV, "x,y\n\\.\nz,w\n"))
+        .hasMessageContainingAll("data follows the end marker", "line 3");
+    assertThatThrownBy(() -> read(CSV, "x,y\nz,w\rv,u\n"))
+        .hasMessageContainingAll("lone carriage return", "line 2");
+    assertThat(read(CSV, "x,y\rz,w\r")).containsExactly("x", "y", "z", "w");
+  }
 
-private static Map<String, String> withHeader(String value) {
+  private static Map<String, String> withHeader(String value) {
     return Map.of("format", "csv", "header", value);
   }
 

@@ -1,7 +1,5 @@
 package io.tidemark.types.text;
 
-import io.tidemark.types.ObjectVector;
-
 import io.tidemark.types.InputLimit;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -30,13 +28,14 @@ final class ArrayText {
     }
     Vector array = Vector.of(element);
     InputLimit limit = new InputLimit();
-expect('{');
+    expect('{');
     if (nextVisible() != '}') {
       TextFormat.parse(element, readElement(), array);
-limit.countLast(array);
-while (nextVisible() == ',') {
-        at++; TextFormat.parse(element, readElement(), array);
-limit.countLast(array);
+      limit.countLast(array);
+      while (nextVisible() == ',') {
+        at++;
+        TextFormat.parse(element, readElement(), array);
+        limit.countLast(array);
       }
     }
     expect('}');
@@ -86,10 +85,10 @@ limit.countLast(array);
   }
 
   private static boolean isSpace(int c) {
-return c == ' ' || (c >= '\t' && c <= '\r');
-}
+    return c == ' ' || (c >= '\t' && c <= '\r');
+  }
 
-private char peek() {
+  private char peek() {
     if (at >= text.length()) {
       throw malformed();
     }

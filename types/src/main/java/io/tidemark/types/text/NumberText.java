@@ -109,7 +109,7 @@ final class NumberText {
     }
     try {
       // The JDK's own parser takes quadratic time.
-return Decimals.checked(JavaBigDecimalParser.parseBigDecimal(number));
+      return Decimals.checked(JavaBigDecimalParser.parseBigDecimal(number));
     } catch (NumberFormatException exponentBeyondInt) {
       throw Decimals.overflow();
     }

@@ -133,7 +133,7 @@ public final class TextFormat {
   }
 
   static String string(byte[] utf8, int from, int to) {
-Utf8.check(utf8, from, to);
+    Utf8.check(utf8, from, to);
     return new String(utf8, from, to - from, StandardCharsets.UTF_8);
   }
 

@@ -40,11 +40,14 @@ public final class Utf8 {
   }
 
   /** Refuses bytes that are not UTF-8, or hold a NUL. */
-public static void check(byte[] utf8, int from, int to) {
-if (!isValid(utf8, from, to)) { throw new SqlException( SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\""); }
-}
+  public static void check(byte[] utf8, int from, int to) {
+    if (!isValid(utf8, from, to)) {
+      throw new SqlException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
+    }
+  }
 
-/** Returns whether bytes are UTF-8 with no NUL. */
+  /** Returns whether bytes are UTF-8 with no NUL. */
   public static boolean isValid(byte[] utf8, int from, int to) {
     int at = from;
     while (at < to) {

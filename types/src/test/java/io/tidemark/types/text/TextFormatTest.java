@@ -1,9 +1,7 @@
 package io.tidemark.types.text;
 
-import java.util.List;
-
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.types.LongVector;
@@ -19,6 +17,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -121,11 +120,12 @@ class TextFormatTest {
     }
   }
 
-@Test
-void aShortArrayCannotFillTheHeap() {
-SqlType type = SqlType.arrayOf(SqlType.NUMERIC);
-for (String elements : List.of("1e20000,".repeat(3000), "1,".repeat(1_000_000))) {
-assertThatThrownBy(() -> TextFormat.parse(type, "{" + elements + "1}")).hasMessageContaining("can be read at once");
-}
-}
+  @Test
+  void aShortArrayCannotFillTheHeap() {
+    SqlType type = SqlType.arrayOf(SqlType.NUMERIC);
+    for (String elements : List.of("1e20000,".repeat(3000), "1,".repeat(1_000_000))) {
+      assertThatThrownBy(() -> TextFormat.parse(type, "{" + elements + "1}"))
+          .hasMessageContaining("can be read at once");
+    }
+  }
 }

@@ -1,0 +1,93 @@
+package io.tidemark.fuzz;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tidemark.gateway.copy.CopyOptions;
+import io.tidemark.gateway.copy.CopyReader;
+import io.tidemark.gateway.copy.CopyWriter;
+import io.tidemark.plan.Relation;
+import io.tidemark.types.Column;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the data of COPY, with the options and the columns that the first byte names. The rows must
+ * be PostgreSQL's, must not depend on where chunks end, and must survive being written.
+ */
+final class CopyTarget {
+  private static final List<Map<String, String>> DIALECTS =
+      List.of(
+          Map.of("format", "text"),
+          Map.of("format", "csv", "header", "false"),
+          Map.of("format", "csv", "header", "true"),
+          Map.of("format", "csv", "escape", "\\", "null", "N", "delimiter", ";"));
+
+  private CopyTarget() {}
+
+  static void check(byte[] input) {
+    int choice = Math.floorMod(input[0] - '0', 2 * DIALECTS.size());
+    Map<String, String> dialect = DIALECTS.get(choice / 2);
+    List<Column> columns =
+        Stream.of("first", "second")
+            .limit(1 + choice % 2)
+            .map(name -> new Column(name, SqlType.TEXT))
+            .toList();
+    CopyOptions options = CopyOptions.of(dialect);
+    byte[] data = Arrays.copyOfRange(input, 1, input.length);
+    ByteBuf written = Unpooled.buffer();
+    var rows = read(options, columns, data, data.length, written);
+    Target.expectEqual(
+        "a byte at a time", rows, read(options, columns, data, 1, Unpooled.buffer()));
+    if (rows.isEmpty()) {
+      return;
+    }
+    byte[] again = ByteBufUtil.getBytes(written);
+    Target.expectEqual(
+        "written and read", rows, read(options, columns, again, again.length, Unpooled.buffer()));
+    // PostgreSQL takes a byte-order mark for data.
+    if (!Target.text(data, 0).startsWith("\uFEFF")) {
+      Postgres.copy(columns.size(), dialect, data)
+          .ifPresent(theirs -> Target.expectEqual("PostgreSQL", theirs, rows.get()));
+    }
+  }
+
+  private static Optional<List<List<@Nullable String>>> read(
+      CopyOptions options, List<Column> columns, byte[] data, int chunkBytes, ByteBuf written) {
+    Relation.Table table =
+        new Relation.Table(new RelationId(1000), "t", columns, List.of(), List.of());
+    CopyWriter writer = new CopyWriter(options, columns);
+    if (writer.hasHeader()) {
+      writer.writeHeader(written);
+    }
+    List<List<@Nullable String>> rows = new ArrayList<>();
+    CopyReader reader =
+        new CopyReader(
+            options,
+            table,
+            IntStream.range(0, columns.size()).boxed().toList(),
+            batch -> {
+              rows.addAll(ValueTarget.texts(table.types(), batch));
+              IntStream.range(0, batch.size()).forEach(row -> writer.writeRow(batch, row, written));
+            });
+    try {
+      for (int at = 0; at < data.length; at += chunkBytes) {
+        reader.read(Arrays.copyOfRange(data, at, at + chunkBytes));
+      }
+      reader.finish();
+      return Optional.of(rows);
+    } catch (SqlException refusal) {
+      Target.expectEqual("the error names a line", true, refusal.getMessage().contains(", line "));
+      return Optional.empty();
+    }
+  }
+}
