@@ -1,5 +1,6 @@
 package io.tidemark.gateway.subscribe;
 
+
 import io.tidemark.client.Snapshot;
 import io.tidemark.query.ChangedRows;
 import io.tidemark.query.Cursor;
@@ -12,6 +13,7 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.codec.RowCodec;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Computes results and their changes, in turns on the subscriptions' thread. */
@@ -20,7 +22,7 @@ final class Differences {
   static final long KEPT_BYTES = 1 << 20;
 
   private final Executor thread;
-  private final long maxBytes;
+  private final LongSupplier makeRoom;
 
   /** What all running readings have gathered. */
   private long readingBytes;
@@ -28,10 +30,12 @@ final class Differences {
   /** A query at an epoch, with its result if that is kept. */
   record Position(Followed query, Snapshot epoch, @Nullable Rows result) {}
 
-  Differences(Executor thread, long maxBytes) {
+  /** {@code makeRoom} returns the most that all readings may gather. */
+Differences(Executor thread, LongSupplier makeRoom) {
     this.thread = thread;
-    this.maxBytes = maxBytes;
-  }
+    this.makeRoom = makeRoom; }
+
+long readingBytes() { return readingBytes; }
 
   /** Reads a result, but stops once it is too large to keep. */
   CompletableFuture<Rows> start(Followed query, Snapshot epoch) {
@@ -116,7 +120,8 @@ final class Differences {
     private void charge() {
       readingBytes += into.bytes() - chargedBytes;
       chargedBytes = into.bytes();
-      if (readingBytes > maxBytes) {
+      long maxBytes = makeRoom.getAsLong();
+if (readingBytes > maxBytes) {
         throw new SqlException(
             chargedBytes > maxBytes
                 ? SqlState.PROGRAM_LIMIT_EXCEEDED

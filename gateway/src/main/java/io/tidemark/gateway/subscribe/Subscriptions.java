@@ -60,14 +60,14 @@ public final class Subscriptions implements AutoCloseable {
   private long ticks;
   private int scans;
 
-  /** {@code memoryBytes} limits kept results, changes being compared and unsent updates, each. */
+  /** {@code memoryBytes} limits kept results, changes being compared and unsent updates together. */
   public Subscriptions(
       Cluster cluster, Capacity capacity, long memoryBytes, ThreadFactory threads) {
     this.cluster = cluster;
     this.capacity = capacity;
     this.memoryBytes = memoryBytes;
     thread = Executors.newSingleThreadScheduledExecutor(threads);
-    differences = new Differences(thread, memoryBytes);
+    differences = new Differences(thread, this::makeRoomToRead);
   }
 
   @Override
@@ -107,12 +107,19 @@ public final class Subscriptions implements AutoCloseable {
   }
 
   boolean hasRoomToKeep(long moreBytes) {
-    return keptBytes + moreBytes <= memoryBytes;
-  }
+    return keptBytes + moreBytes <= memoryBytes / 2; }
+
+/** Slow subscribers give way to the feeds' work. */
+private long makeRoomToRead() {
+if (differences.readingBytes() <= memoryBytes - keptBytes) { shedIfShort(); }
+return memoryBytes - keptBytes;
+}
+
+private boolean isShort() { return usedBytes.get() + keptBytes + differences.readingBytes() > memoryBytes; }
 
   /** Cuts off the subscribers that are furthest behind, until the updates fit. */
   void shedIfShort() {
-    if (usedBytes.get() <= memoryBytes) {
+    if (!isShort()) {
       return;
     }
     TreeMap<Long, List<Mailbox>> byEpoch = new TreeMap<>();
@@ -126,7 +133,7 @@ public final class Subscriptions implements AutoCloseable {
     }
     SqlException cause =
         tooSlow("the changes that it had not read filled the gateway's memory for them");
-    while (usedBytes.get() > memoryBytes && !byEpoch.isEmpty()) {
+    while (isShort() && !byEpoch.isEmpty()) {
       byEpoch.pollFirstEntry().getValue().forEach(subscriber -> subscriber.fail(cause));
     }
   }
