@@ -188,4 +188,26 @@ class ProtocolTest extends GatewayFixture {
     assertThat(client.sync()).containsExactly("parsed", "bound", "copy in", "COPY 2", "ready I");
     assertThat(cluster.writes).hasSize(1);
   }
+
+  @Test
+  void aQueryInTheMiddleOfACopyEndsTheConnection() throws IOException {
+    client.message('Q', "COPY notes FROM STDIN").message('Q', "SELECT 1");
+    assertThat(client.untilReady()).containsExactly("copy in", "FATAL 08P01", "closed");
+  }
+
+  @Test
+  void optionsMayEscapeSpacesAndAnEmptyDatabaseIsTheUsers() throws IOException {
+    try (WireClient other = new WireClient(gateway.address())) {
+      other.untyped(
+          3 << 16,
+          "user",
+          "tidemark",
+          "database",
+          "",
+          "options",
+          "-c application_name=a\\ b\\\\ -c jit=off",
+          "");
+      assertThat(other.untilReady()).contains("application_name=a b\\", "ready I");
+    }
+  }
 }

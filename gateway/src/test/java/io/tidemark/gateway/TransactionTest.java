@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -129,5 +130,29 @@ class TransactionTest extends GatewayFixture {
     assertThat(client.query("COMMIT")).contains("application_name=a");
     assertThat(client.query("SET TIME ZONE 'Europe/Berlin'")).startsWith("ERROR 0A000");
     assertThat(client.query("SET colour = 'red'")).startsWith("ERROR 42704");
+  }
+
+  @Test
+  void ddlThatFailsSaysThatTheWritesBeforeItStand() throws IOException {
+    assertThat(client.query(INSERT_1 + "; CREATE SOURCE s (n int) WITH (connector = 'pigeon')"))
+        .contains("ERROR 22023 with detail");
+    assertThat(cluster.writes).hasSize(1);
+  }
+
+  @Test
+  void noUseOfSavepointsCommitsWhatPostgresWouldNot() throws IOException {
+    for (String undo : List.of("ROLLBACK TO a", "RELEASE b", "RELEASE a; RELEASE a")) {
+      client.query("BEGIN; SAVEPOINT a; " + INSERT_1);
+      assertThat(client.query(undo)).endsWith("ready E");
+      assertThat(client.query("COMMIT")).startsWith("ROLLBACK");
+    }
+    assertThat(cluster.writes).isEmpty();
+    client.query("BEGIN; SAVEPOINT a; " + INSERT_1 + "; RELEASE a; COMMIT");
+    assertThat(cluster.writes).hasSize(1);
+  }
+
+  @Test
+  void resettingAllSettingsLeavesABlockReadOnly() throws IOException {
+    assertThat(client.query("BEGIN READ ONLY; RESET ALL; " + INSERT_1)).contains("ERROR 25006");
   }
 }

@@ -15,7 +15,15 @@ final class Definitions {
   static Execution start(Session session, Statement.Ddl ddl) {
     Writes.checkWritable(session);
     if (!session.inBlock()) {
-      return Executions.commit(session, () -> apply(session, ddl));
+      boolean commitsWrites = session.transaction().hasWritten();
+      return Executions.commit(
+          session,
+          () -> {
+            if (commitsWrites) {
+              session.changes().setPartlyCommitted(true);
+            }
+            return apply(session, ddl);
+          });
     }
     if (session.transaction().hasWritten()) {
       throw notAlone();
@@ -36,7 +44,7 @@ final class Definitions {
         session.changes().apply(ddl),
         _ -> {
           session.changes().settle();
-          session.changes().setDefinitionsChanged(true);
+          session.changes().setPartlyCommitted(true);
           return Execution.done(tag(ddl));
         });
   }

@@ -75,7 +75,7 @@ public final class Executions {
   }
 
   private static Execution rollBack(Session session) {
-    if (session.changes().definitionsChanged()) {
+    if (session.changes().isPartlyCommitted()) {
       throw SqlException.unsupported("rolling back CREATE, ALTER or DROP");
     }
     session.rollBack();
@@ -88,7 +88,12 @@ public final class Executions {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "savepoints can only be used in transaction blocks");
     }
-    return Execution.done(point.release() ? "RELEASE" : "SAVEPOINT");
+    if (point.release()) {
+      session.transaction().releaseSavepoint(point.name());
+      return Execution.done("RELEASE");
+    }
+    session.transaction().addSavepoint(point.name());
+    return Execution.done("SAVEPOINT");
   }
 
   static Execution set(Session session, Statement.SetVariable set) {

@@ -11,7 +11,7 @@ public final class Changes {
   private final Services services;
   private @Nullable CompletableFuture<?> latest;
   private @Nullable CompletableFuture<Boolean> cancel;
-  private boolean definitionsChanged;
+  private boolean partlyCommitted;
 
   Changes(Services services) {
     this.services = services;
@@ -36,13 +36,13 @@ public final class Changes {
     return cancel != null && cancel.complete(true);
   }
 
-  /** Returns whether DDL has taken effect since the implicit transaction began. */
-  public boolean definitionsChanged() {
-    return definitionsChanged;
+  /** Returns whether DDL has made part of the implicit transaction take effect. */
+  public boolean isPartlyCommitted() {
+    return partlyCommitted;
   }
 
-  public void setDefinitionsChanged(boolean changed) {
-    definitionsChanged = changed;
+  public void setPartlyCommitted(boolean partly) {
+    partlyCommitted = partly;
   }
 
   public CompletableFuture<byte[]> write(byte[] request) {

@@ -6,6 +6,8 @@ import io.tidemark.plan.Statement;
 import io.tidemark.query.Transaction;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +17,15 @@ import org.jspecify.annotations.Nullable;
  * cluster, so to roll back is to close it.
  */
 public final class OpenTransaction implements AutoCloseable {
+  private static final int MAX_SAVEPOINTS = 10_000;
+
   private final Capacity capacity;
   private @Nullable WriteMemory memory;
   private @Nullable CompletableFuture<Snapshot> snapshot;
   private Snapshot.@Nullable Hold hold;
   private @Nullable Transaction writes;
   private Statement.@Nullable Ddl ddl;
+  private final List<String> savepoints = new ArrayList<>();
 
   OpenTransaction(Capacity capacity) {
     this.capacity = capacity;
@@ -80,6 +85,26 @@ public final class OpenTransaction implements AutoCloseable {
     ddl = statement;
   }
 
+  /** Only notes the name: nothing can roll back to it. */
+  public void addSavepoint(String name) {
+    if (savepoints.size() == MAX_SAVEPOINTS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction can have at most " + MAX_SAVEPOINTS + " savepoints");
+    }
+    savepoints.add(name);
+  }
+
+  /** Forgets a savepoint and all later ones. */
+  public void releaseSavepoint(String name) {
+    int index = savepoints.lastIndexOf(name);
+    if (index < 0) {
+      throw new SqlException(
+          SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
+    }
+    savepoints.subList(index, savepoints.size()).clear();
+  }
+
   /** Lets the epoch go and forgets the rest, ready for the next transaction. */
   @Override
   public void close() {
@@ -94,5 +119,6 @@ public final class OpenTransaction implements AutoCloseable {
     hold = null;
     writes = null;
     ddl = null;
+    savepoints.clear();
   }
 }

@@ -141,7 +141,7 @@ public final class Session implements AutoCloseable {
 
   public void begin(boolean readOnly) {
     status = Status.IN_BLOCK;
-    changes.setDefinitionsChanged(false);
+    changes.setPartlyCommitted(false);
     if (readOnly) {
       variables.set(Setting.TRANSACTION_READ_ONLY, "on", true);
     }
@@ -177,7 +177,7 @@ public final class Session implements AutoCloseable {
     boolean wasInBlock = inBlock();
     rollBack();
     changes.settle();
-    changes.setDefinitionsChanged(false);
+    changes.setPartlyCommitted(false);
     if (wasInBlock) {
       status = Status.FAILED;
     }

@@ -39,7 +39,8 @@ public final class Variables {
 
   public void resetAll() {
     afterCommit = initial;
-    current = initial;
+    current =
+        initial.with(Setting.TRANSACTION_READ_ONLY, current.get(Setting.TRANSACTION_READ_ONLY));
   }
 
   void commit() {

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.subscribe;
 
-
 import io.tidemark.client.Snapshot;
 import io.tidemark.query.ChangedRows;
 import io.tidemark.query.Cursor;
@@ -31,11 +30,14 @@ final class Differences {
   record Position(Followed query, Snapshot epoch, @Nullable Rows result) {}
 
   /** {@code makeRoom} returns the most that all readings may gather. */
-Differences(Executor thread, LongSupplier makeRoom) {
+  Differences(Executor thread, LongSupplier makeRoom) {
     this.thread = thread;
-    this.makeRoom = makeRoom; }
+    this.makeRoom = makeRoom;
+  }
 
-long readingBytes() { return readingBytes; }
+  long readingBytes() {
+    return readingBytes;
+  }
 
   /** Reads a result, but stops once it is too large to keep. */
   CompletableFuture<Rows> start(Followed query, Snapshot epoch) {
@@ -121,7 +123,7 @@ long readingBytes() { return readingBytes; }
       readingBytes += into.bytes() - chargedBytes;
       chargedBytes = into.bytes();
       long maxBytes = makeRoom.getAsLong();
-if (readingBytes > maxBytes) {
+      if (readingBytes > maxBytes) {
         throw new SqlException(
             chargedBytes > maxBytes
                 ? SqlState.PROGRAM_LIMIT_EXCEEDED

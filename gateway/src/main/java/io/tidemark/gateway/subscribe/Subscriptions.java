@@ -60,7 +60,9 @@ public final class Subscriptions implements AutoCloseable {
   private long ticks;
   private int scans;
 
-  /** {@code memoryBytes} limits kept results, changes being compared and unsent updates together. */
+  /**
+   * {@code memoryBytes} limits kept results, changes being compared and unsent updates together.
+   */
   public Subscriptions(
       Cluster cluster, Capacity capacity, long memoryBytes, ThreadFactory threads) {
     this.cluster = cluster;
@@ -107,15 +109,20 @@ public final class Subscriptions implements AutoCloseable {
   }
 
   boolean hasRoomToKeep(long moreBytes) {
-    return keptBytes + moreBytes <= memoryBytes / 2; }
+    return keptBytes + moreBytes <= memoryBytes / 2;
+  }
 
-/** Slow subscribers give way to the feeds' work. */
-private long makeRoomToRead() {
-if (differences.readingBytes() <= memoryBytes - keptBytes) { shedIfShort(); }
-return memoryBytes - keptBytes;
-}
+  /** Slow subscribers give way to the feeds' work. */
+  private long makeRoomToRead() {
+    if (differences.readingBytes() <= memoryBytes - keptBytes) {
+      shedIfShort();
+    }
+    return memoryBytes - keptBytes;
+  }
 
-private boolean isShort() { return usedBytes.get() + keptBytes + differences.readingBytes() > memoryBytes; }
+  private boolean isShort() {
+    return usedBytes.get() + keptBytes + differences.readingBytes() > memoryBytes;
+  }
 
   /** Cuts off the subscribers that are furthest behind, until the updates fit. */
   void shedIfShort() {

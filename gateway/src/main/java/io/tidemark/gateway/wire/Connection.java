@@ -173,7 +173,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     out.flushIfWanted();
     in.releaseIfEmpty();
     chargeMemory();
-    boolean wantsInput = !closing && !in.isFull();
+    boolean wantsInput = !closing && !(login == null ? in.isFull() : in.hasReadAhead());
     if (channel.config().isAutoRead() != wantsInput) {
       channel.config().setAutoRead(wantsInput);
     }

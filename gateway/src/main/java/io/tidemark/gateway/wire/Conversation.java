@@ -24,8 +24,8 @@ final class Conversation implements AutoCloseable {
   private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(5);
 
   private static final String DDL_STANDS =
-      "CREATE, ALTER and DROP statements that completed before this error have taken effect, and so"
-          + " has everything before them.";
+      "CREATE, ALTER and DROP commit all that comes before them, even if they fail. That has taken"
+          + " effect, and so have those of them that completed.";
 
   private final Client client;
   private final Session session;
@@ -202,7 +202,7 @@ final class Conversation implements AutoCloseable {
 
   private void fail(SqlException error) {
     abandonTask();
-    client.out().error("ERROR", error, session.changes().definitionsChanged() ? DDL_STANDS : null);
+    client.out().error("ERROR", error, session.changes().isPartlyCommitted() ? DDL_STANDS : null);
     session.fail();
     if (endsWithReady()) {
       readyForQuery();

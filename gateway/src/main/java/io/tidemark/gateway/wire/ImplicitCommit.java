@@ -25,7 +25,7 @@ final class ImplicitCommit implements Task {
     }
     var _ = Waiter.result(commit);
     session.committed();
-    session.changes().setDefinitionsChanged(false);
+    session.changes().setPartlyCommitted(false);
     return true;
   }
 }

@@ -83,8 +83,16 @@ final class Inbox {
 
   /** Returns whether there is so much to handle that further input should wait in the socket. */
   boolean isFull() {
-    return bytes.readableBytes() > READ_AHEAD_BYTES
-        && bytes.getInt(bytes.readerIndex() + 1) < bytes.readableBytes();
+    if (!hasReadAhead()) {
+      return false;
+    }
+    int length = bytes.getInt(bytes.readerIndex() + 1);
+    return length < bytes.readableBytes() || length > MAX_MESSAGE_BYTES;
+  }
+
+  /** Returns whether it holds more than any message that comes before a session. */
+  boolean hasReadAhead() {
+    return bytes.readableBytes() > READ_AHEAD_BYTES;
   }
 
   /** Returns the size of its buffer, unless that is as small as every connection needs. */

@@ -179,7 +179,10 @@ final class Running implements AutoCloseable {
                 SqlState.QUERY_CANCELED, "COPY from stdin failed: " + message.string());
         // Drivers send these after any statement, before they know that it is a COPY.
         case Message.FLUSH, Message.SYNC -> {}
-        default -> throw Message.violation("unexpected message type " + type + " during COPY");
+        // The client would take the next answer for this message's.
+        default ->
+            throw new Fatal(
+                SqlState.PROTOCOL_VIOLATION, "unexpected message type " + type + " during COPY");
       }
     }
     return true;

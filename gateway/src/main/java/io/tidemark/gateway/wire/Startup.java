@@ -31,7 +31,8 @@ sealed interface Startup {
   record Connect(
       int version, String user, String database, List<String> extensions, Settings settings)
       implements Startup {
-    private static final Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([\\w-]+)=(\\S*)\\s*");
+    private static final Pattern OPTION =
+        Pattern.compile("(?:-c\\s*|--)([\\w-]+)=((?:[^\\s\\\\]|\\\\.)*+)\\s*");
 
     private static Connect read(int version, Message message) {
       Map<String, String> fields = new LinkedHashMap<>();
@@ -39,7 +40,7 @@ sealed interface Startup {
         fields.put(name, message.string());
       }
       String user = fields.getOrDefault("user", "");
-      String database = fields.getOrDefault("database", user);
+      String database = fields.getOrDefault("database", "");
       List<String> extensions = new ArrayList<>();
       Settings settings = Settings.DEFAULTS;
       for (var field : fields.entrySet()) {
@@ -52,7 +53,7 @@ sealed interface Startup {
           case String name -> settings = settings.with(Setting.named(name), field.getValue());
         }
       }
-      return new Connect(version, user, database, extensions, settings);
+      return new Connect(version, user, database.isEmpty() ? user : database, extensions, settings);
     }
 
     private static Settings withOptions(Settings settings, String options) {
@@ -62,7 +63,9 @@ sealed interface Startup {
         if (!option.region(at, options.length()).lookingAt()) {
           throw SqlException.unsupported("the connection option " + options.substring(at));
         }
-        result = result.with(Setting.named(option.group(1).replace('-', '_')), option.group(2));
+        // A backslash makes the next character, such as a space, part of the value.
+        String value = option.group(2).replaceAll("\\\\(.)", "$1");
+        result = result.with(Setting.named(option.group(1).replace('-', '_')), value);
       }
       return result;
     }
