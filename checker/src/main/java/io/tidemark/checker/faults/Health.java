@@ -62,6 +62,7 @@ record Health(List<String> gateways, int shards) {
       if (mustBeFresh) {
         statement.execute("SET max_staleness = '2s'");
         statement.execute("SELECT n FROM check_groups");
+        statement.execute("SELECT n FROM check_upsert_groups");
         statement.execute("RESET max_staleness");
       }
       List<Member> members = new ArrayList<>();

@@ -12,8 +12,14 @@ public enum Query {
           + Schema.PARTITIONS
           + " END + partition_id, next_offset FROM tidemark.source_offsets"
           + " WHERE source IN ('check_plain', 'check_transactional', 'check_upserts')"),
-  /** The offsets, in a statement that also reads a view, to which a staleness limit applies. */
-  OFFSETS_OF_VIEW(OFFSETS.rest + " AND (SELECT count(*) FROM check_groups) >= 0"),
+  /**
+   * The offsets, in a statement that also reads views of all sources, so that a staleness limit
+   * applies.
+   */
+  OFFSETS_OF_VIEW(
+      OFFSETS.rest
+          + " AND (SELECT count(*) FROM check_groups) >= 0"
+          + " AND (SELECT count(*) FROM check_upsert_groups) >= 0"),
   KEY("k, n, total, latest FROM check_keys WHERE k = ?"),
   ALL_KEYS("k, n, total, latest FROM check_keys"),
   GROUPS("g, n, total FROM check_groups"),
