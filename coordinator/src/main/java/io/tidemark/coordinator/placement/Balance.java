@@ -59,6 +59,7 @@ final class Balance {
   private final Map<NodeId, Standing> standings = new HashMap<>();
   private final Map<Integer, Integer> hotShards = new HashMap<>();
   private final Loads loads = new Loads();
+  private final Levelling levelling = new Levelling();
 
   private record Standing(long incarnation, int weight, boolean warming) {}
 
@@ -105,9 +106,11 @@ final class Balance {
         .filter(workers::isUp)
         .forEach(node -> sample.put(node, busy(node)));
     loads.observe(sample, generationNanos);
+    sample.keySet().removeIf(this::isWarming);
+    levelling.observe(sample, generationNanos, trailing);
     List<NodeId> strained =
         sample.keySet().stream()
-            .filter(node -> weight(node) > LEAST_WEIGHT && !standing(node).warming)
+            .filter(node -> weight(node) > LEAST_WEIGHT)
             .filter(
                 node -> loads.of(node) > SATURATED && loads.beside(node) < HELD_UP * loads.of(node))
             .toList();
@@ -121,8 +124,22 @@ final class Balance {
     return strained.stream().max(Comparator.comparingDouble(loads::of));
   }
 
-  /** Raises the weights of all nodes that have room, and returns one of them. */
-  Optional<NodeId> restore(Placement placement, long generationNanos) {
+  /** Gives the members of a backlog weights that match their speeds, and says if any changed. */
+  boolean level(Placement placement) {
+    Map<NodeId, Integer> level = levelling.propose(this::weight, SHEDS_COPIES);
+    level.forEach((node, weight) -> reweigh(node, weight, false));
+    if (!level.isEmpty()) {
+      learnHotShards(placement);
+    }
+    return !level.isEmpty();
+  }
+
+  /**
+   * Raises the weights of all nodes that have room, and returns one of them.
+   *
+   * @param trailing whether live events wait; if so, only newcomers are raised here
+   */
+  Optional<NodeId> restore(Placement placement, long generationNanos, boolean trailing) {
     Set<NodeId> members = Set.copyOf(placement.memberNodes());
     List<NodeId> raised = new ArrayList<>();
     for (NodeId node : workers.up()) {
@@ -134,7 +151,7 @@ final class Balance {
         if (hasRoom && generationNanos > WARM_AFTER_NANOS && members.contains(node)) {
           weight *= WARMING_STEP;
         }
-      } else if (generationNanos > RESTORE_AFTER_NANOS) {
+      } else if (generationNanos > RESTORE_AFTER_NANOS && !trailing) {
         weight = levelWeight(standing.weight, loads.of(node), others);
       }
       if (standing.weight < Member.FULL_WEIGHT && weight > standing.weight) {

@@ -151,18 +151,21 @@ public final class Supervisor {
 
   /** Returns why a new generation would spread the work better, if it would. */
   public Optional<String> wantsHandover(Placement placement, long generationNanos) {
-    Optional<NodeId> relieved =
-        balance.relieve(placement, generationNanos, isCatchingUp(placement));
+    boolean trailing = isCatchingUp(placement);
+    Optional<NodeId> relieved = balance.relieve(placement, generationNanos, trailing);
     if (relieved.isPresent()) {
       return Optional.of(relieved.get() + " cannot keep up");
     }
-    if (!isCatchingUp(placement)) {
+    if (balance.level(placement)) {
+      return Optional.of("the workers' speeds differ");
+    }
+    if (!trailing) {
       levelNanos = clock.nanos();
     } else if (Math.min(generationNanos, clock.nanos() - levelNanos) < CATCH_UP_GRACE.toNanos()) {
       return Optional.empty();
     }
     return balance
-        .restore(placement, generationNanos)
+        .restore(placement, generationNanos, trailing)
         .map(node -> node + " has room for more")
         .or(() ->
             leadersAreRight(placement)
