@@ -12,17 +12,22 @@ final class PressureGauge {
   /** Half of the promised freshness, so that queries give way before the promise is broken. */
   private static final long BEHIND_MILLIS = 1000;
 
+  /** Scans can wait, and the lag goes on rising for a while after they have begun to. */
+  private static final long SCANS_YIELD_MILLIS = 500;
+
   private static final long BEHIND_FOR_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long STRAINED_FOR_NANOS = Duration.ofMillis(10).toNanos();
 
   private final Clock clock;
   private Map<RelationId, SourceProgress> previous = Map.of();
   private volatile long behindUntilNanos;
+  private volatile long scansYieldUntilNanos;
   private volatile long strainedUntilNanos;
 
   PressureGauge(Clock clock) {
     this.clock = clock;
     behindUntilNanos = clock.nanos();
+    scansYieldUntilNanos = behindUntilNanos;
     strainedUntilNanos = behindUntilNanos;
   }
 
@@ -30,10 +35,12 @@ final class PressureGauge {
   synchronized void observe(Map<RelationId, SourceProgress> sources) {
     sources.forEach((id, progress) -> {
       SourceProgress before = previous.get(id);
+      long lagMillis = clock.wallMillis() - Math.max(0, progress.completeMillis());
       if (before != null
-          && progress.completeMillis() < clock.wallMillis() - BEHIND_MILLIS
+          && lagMillis > SCANS_YIELD_MILLIS
           && !Arrays.equals(progress.offsets(), before.offsets())) {
-        behindUntilNanos = clock.nanos() + BEHIND_FOR_NANOS;
+        scansYieldUntilNanos = clock.nanos() + BEHIND_FOR_NANOS;
+        behindUntilNanos = lagMillis > BEHIND_MILLIS ? scansYieldUntilNanos : behindUntilNanos;
       }
     });
     previous = sources;
@@ -41,6 +48,10 @@ final class PressureGauge {
 
   void workerIsStrained() {
     strainedUntilNanos = clock.nanos() + STRAINED_FOR_NANOS;
+  }
+
+  boolean scansMustYield() {
+    return clock.nanos() - scansYieldUntilNanos < 0;
   }
 
   Pressure pressure() {

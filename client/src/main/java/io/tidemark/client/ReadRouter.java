@@ -97,7 +97,7 @@ final class ReadRouter {
 
   private CompletableFuture<byte[]> start(
       Stamp stamp, int shard, byte[] request, boolean bulk, CompletableFuture<byte[]> result) {
-    boolean behind = bulk && gauge.pressure() != Pressure.NONE;
+    boolean behind = bulk && gauge.scansMustYield();
     Pending read =
         new Pending(
             new ShardRequest.Read(ids.incrementAndGet(), stamp, shard, bulk, behind, request),
