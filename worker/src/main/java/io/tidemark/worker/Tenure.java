@@ -15,15 +15,18 @@ import java.util.function.Consumer;
  */
 public final class Tenure {
   private final Loop control;
+  private final Utilisation utilisation;
   private final Consumer<StorageFailure> onFailure;
   private final Consumer<RuntimeException> onDataflowFailure;
   private volatile boolean ended;
 
   Tenure(
       Loop control,
+      Utilisation utilisation,
       Consumer<StorageFailure> onFailure,
       Consumer<RuntimeException> onDataflowFailure) {
     this.control = control;
+    this.utilisation = utilisation;
     this.onFailure = onFailure;
     this.onDataflowFailure = onDataflowFailure;
   }
@@ -66,8 +69,8 @@ public final class Tenure {
   /** Runs a task on the control loop once all changes so far are on disk. */
   public void afterSync(Store store, Runnable task) {
     var _ =
-        store
-            .sync()
+        utilisation
+            .measure(store.sync())
             .whenComplete((_, failure) ->
                 report(() -> {
                   if (failure != null) {

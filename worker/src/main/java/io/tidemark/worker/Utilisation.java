@@ -3,9 +3,10 @@ package io.tidemark.worker;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Measures what share of their time the lanes spend in tasks, over the last few seconds. */
+/** Measures how busy the lanes and the disk have been in the last few seconds. */
 public final class Utilisation {
   private static final double MEMORY_NANOS = 2e9;
 
@@ -14,6 +15,10 @@ public final class Utilisation {
   private int loops;
   private long sampledNanos;
   private double share;
+  private int syncs;
+  private long syncsCountedNanos;
+  private long syncingNanos;
+  private double syncingShare;
 
   Utilisation(Clock clock) {
     this.clock = clock;
@@ -36,14 +41,32 @@ public final class Utilisation {
     };
   }
 
-  /** Returns a figure between 0 and about 1. One thread at a time may call this. */
-  public double sample() {
+  /** Counts the time until a sync ends. Time in which several are running counts once. */
+  <T> CompletableFuture<T> measure(CompletableFuture<T> sync) {
+    countSyncs(1);
+    return sync.whenComplete((_, _) -> countSyncs(-1));
+  }
+
+  /** Shares of the time, between 0 and about 1. */
+  public record Sample(double lanes, double disk) {}
+
+  public synchronized Sample sample() {
+    countSyncs(0);
     long elapsedNanos = clock.nanos() - sampledNanos;
     sampledNanos += elapsedNanos;
     share =
         (share * MEMORY_NANOS + (double) busyNanos.getAndSet(0) / loops)
             / (MEMORY_NANOS + elapsedNanos);
-    return share;
+    syncingShare = (syncingShare * MEMORY_NANOS + syncingNanos) / (MEMORY_NANOS + elapsedNanos);
+    syncingNanos = 0;
+    return new Sample(share, syncingShare);
+  }
+
+  private synchronized void countSyncs(int change) {
+    long nanos = clock.nanos();
+    syncingNanos += syncs > 0 ? nanos - syncsCountedNanos : 0;
+    syncsCountedNanos = nanos;
+    syncs += change;
   }
 
   private Runnable timed(Runnable task) {

@@ -65,6 +65,7 @@ public final class Worker {
   private final Loop control;
   private final Loop copyLoop;
   private final List<Lane> lanes;
+  private final Utilisation utilisation;
   private final Uplink uplink;
   private final StatusReports reports;
   private final ShardRequests requests = Requests.create();
@@ -103,7 +104,7 @@ public final class Worker {
     storeOpener = Stores.opener(platform, settings.storeBytes());
     control = platform.newLoop("worker");
     copyLoop = platform.newBulkLoop("copy");
-    Utilisation utilisation = new Utilisation(platform.clock());
+    utilisation = new Utilisation(platform.clock());
     uplink = new Uplink(platform, control, () -> settings.roster().get().coordinators());
     reports =
         new StatusReports(platform.clock(), control, uplink, settings, utilisation, this::standing);
@@ -265,7 +266,7 @@ public final class Worker {
             platform.clock(),
             open,
             lanes,
-            new Tenure(control, this::fail, this::abandonGeneration),
+            new Tenure(control, utilisation, this::fail, this::abandonGeneration),
             reports::changed);
     Generation entering =
         new Generation(context, next, requests, new Transfers(context, copyLoop, copyRandom));

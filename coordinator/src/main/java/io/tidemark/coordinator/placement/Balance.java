@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Gives less work to a node that cannot keep up while others can, whether it is slow or has a hot
+ * Gives less work to a node that cannot keep up while others can, whether its CPU or disk is slow or it has a hot
  * shard, and gives the work back once it has room. A process that joins a busy cluster starts with
  * little too, since its code is not compiled yet. Each change is a pause, so changes are few.
  */
@@ -49,7 +49,7 @@ final class Balance {
   /** Relieved to below this weight, a node gives up copies too and not only their lead. */
   private static final int SHEDS_COPIES = 40;
 
-  private static final int LEAST_COPY_WEIGHT = 30;
+  private static final int FEWER_COPIES_WEIGHT = 25;
 
   private static final long RELIEVE_AFTER_NANOS = Duration.ofSeconds(7).toNanos();
   private static final long WARM_AFTER_NANOS = Duration.ofSeconds(8).toNanos();
@@ -60,6 +60,7 @@ final class Balance {
   private final Map<Integer, Integer> hotShards = new HashMap<>();
   private final Loads loads = new Loads();
   private final Levelling levelling = new Levelling();
+  private boolean backlog;
 
   private record Standing(long incarnation, int weight, boolean warming) {}
 
@@ -84,9 +85,17 @@ final class Balance {
 
   /** Returns a node's share of copies, in the same terms. */
   int copyWeight(NodeId node) {
-    return weight(node) < SHEDS_COPIES && !standing(node).warming
-        ? LEAST_COPY_WEIGHT
-        : Member.FULL_WEIGHT;
+    int weight = weight(node);
+    if (weight >= SHEDS_COPIES || standing(node).warming) {
+      return Member.FULL_WEIGHT;
+    }
+    // Few steps, since each moves copies.
+    return weight < SHEDS_COPIES / 2 ? LEAST_WEIGHT : FEWER_COPIES_WEIGHT;
+  }
+
+  boolean isDiskBound(NodeId node) {
+    ToCoordinator.Strain strain = workers.status(node).strain();
+    return strain.syncing() > strain.busy();
   }
 
   /** Returns what leading a shard costs, in ordinary shards. */
@@ -95,26 +104,30 @@ final class Balance {
   }
 
   /**
-   * Lowers the weights of the members that hold the others up, and returns the worst of them.
+   * Lowers the weights of the nodes that hold the others up, and returns the worst of them.
    *
    * @param generationNanos how long the generation has run, and so how settled the figures are
    * @param trailing whether live events wait; if not, a busy node only spends spare time on a build
    */
   Optional<NodeId> relieve(Placement placement, long generationNanos, boolean trailing) {
     Map<NodeId, Double> sample = new LinkedHashMap<>();
-    placement.memberNodes().stream()
-        .filter(workers::isUp)
+    Set<NodeId> members = Set.copyOf(placement.memberNodes());
+    // A relieved node that leads nothing may still be too slow for its copies.
+    workers.up().stream()
+        .filter(node -> members.contains(node) || copyWeight(node) < Member.FULL_WEIGHT)
         .forEach(node -> sample.put(node, busy(node)));
     loads.observe(sample, generationNanos);
+    backlog = trailing;
     sample.keySet().removeIf(this::isWarming);
-    levelling.observe(sample, generationNanos, trailing);
     List<NodeId> strained =
         sample.keySet().stream()
-            .filter(node -> weight(node) > LEAST_WEIGHT)
+            .filter(node -> weight(node) > LEAST_WEIGHT && (trailing || !members.contains(node)))
             .filter(
                 node -> loads.of(node) > SATURATED && loads.beside(node) < HELD_UP * loads.of(node))
             .toList();
-    if (strained.isEmpty() || !trailing || generationNanos < RELIEVE_AFTER_NANOS) {
+    sample.keySet().retainAll(members);
+    levelling.observe(sample, generationNanos, trailing);
+    if (strained.isEmpty() || generationNanos < RELIEVE_AFTER_NANOS) {
       return Optional.empty();
     }
     strained.forEach(
@@ -125,21 +138,14 @@ final class Balance {
   }
 
   /** Gives the members of a backlog weights that match their speeds, and says if any changed. */
-  boolean level(Placement placement) {
+  boolean level() {
     Map<NodeId, Integer> level = levelling.propose(this::weight, SHEDS_COPIES);
     level.forEach((node, weight) -> reweigh(node, weight, false));
-    if (!level.isEmpty()) {
-      learnHotShards(placement);
-    }
     return !level.isEmpty();
   }
 
-  /**
-   * Raises the weights of all nodes that have room, and returns one of them.
-   *
-   * @param trailing whether live events wait; if so, only newcomers are raised here
-   */
-  Optional<NodeId> restore(Placement placement, long generationNanos, boolean trailing) {
+  /** Raises the weights of nodes that have room, in a backlog only newcomers', and returns one. */
+  Optional<NodeId> restore(Placement placement, long generationNanos) {
     Set<NodeId> members = Set.copyOf(placement.memberNodes());
     List<NodeId> raised = new ArrayList<>();
     for (NodeId node : workers.up()) {
@@ -151,7 +157,7 @@ final class Balance {
         if (hasRoom && generationNanos > WARM_AFTER_NANOS && members.contains(node)) {
           weight *= WARMING_STEP;
         }
-      } else if (generationNanos > RESTORE_AFTER_NANOS && !trailing) {
+      } else if (generationNanos > RESTORE_AFTER_NANOS && !backlog) {
         weight = levelWeight(standing.weight, loads.of(node), others);
       }
       if (standing.weight < Member.FULL_WEIGHT && weight > standing.weight) {
@@ -216,6 +222,7 @@ final class Balance {
   }
 
   private double busy(NodeId node) {
-    return workers.status(node).strain().busy();
+    ToCoordinator.Strain strain = workers.status(node).strain();
+    return Math.max(strain.busy(), strain.syncing());
   }
 }

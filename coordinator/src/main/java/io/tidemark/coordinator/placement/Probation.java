@@ -12,6 +12,7 @@ import java.util.Map;
  */
 final class Probation {
   private static final long FIRST_NANOS = Duration.ofSeconds(4).toNanos();
+  private static final long MOVE_NANOS = Duration.ofSeconds(15).toNanos();
   private static final long LONGEST_NANOS = Duration.ofMinutes(2).toNanos();
 
   private final Clock clock;
@@ -32,6 +33,11 @@ final class Probation {
     long length =
         last != null && relapse ? Math.min(2 * last.lengthNanos, LONGEST_NANOS) : FIRST_NANOS;
     terms.put(node, new Term(incarnation, clock.nanos() + length, length));
+  }
+
+  /** Leaves a node out for long enough that its copies can be given other homes. */
+  void imposeForMove(NodeId node, long incarnation) {
+    terms.put(node, new Term(incarnation, clock.nanos() + MOVE_NANOS, MOVE_NANOS));
   }
 
   boolean applies(NodeId node, long incarnation) {

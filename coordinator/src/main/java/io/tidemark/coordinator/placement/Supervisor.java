@@ -153,10 +153,15 @@ public final class Supervisor {
   public Optional<String> wantsHandover(Placement placement, long generationNanos) {
     boolean trailing = isCatchingUp(placement);
     Optional<NodeId> relieved = balance.relieve(placement, generationNanos, trailing);
+    if (relieved.filter(balance::isDiskBound).isPresent()) {
+      // Until its copies had moved, every commit would still wait for that disk.
+      probation.imposeForMove(relieved.get(), incarnation(relieved.get()));
+      return Optional.of("the disk of " + relieved.get() + " cannot keep up");
+    }
     if (relieved.isPresent()) {
       return Optional.of(relieved.get() + " cannot keep up");
     }
-    if (balance.level(placement)) {
+    if (balance.level()) {
       return Optional.of("the workers' speeds differ");
     }
     if (!trailing) {
@@ -165,7 +170,7 @@ public final class Supervisor {
       return Optional.empty();
     }
     return balance
-        .restore(placement, generationNanos, trailing)
+        .restore(placement, generationNanos)
         .map(node -> node + " has room for more")
         .or(() ->
             leadersAreRight(placement)

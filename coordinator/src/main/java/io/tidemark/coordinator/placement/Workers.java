@@ -151,10 +151,11 @@ public final class Workers {
     return up().stream()
         .map(node -> status(node).strain())
         .reduce(
-            new Strain(0, 0, 1),
+            new Strain(0, 0, 0, 1),
             (a, b) ->
                 new Strain(
                     Math.max(a.busy(), b.busy()),
+                    Math.max(a.syncing(), b.syncing()),
                     Math.max(a.memoryPressure(), b.memoryPressure()),
                     Math.min(a.freeDiskShare(), b.freeDiskShare())));
   }

@@ -51,6 +51,19 @@ class BalanceTest {
   }
 
   @Test
+  void aSlowDiskLosesCopiesUntilItKeepsUpEvenIfItLeadsNothing() {
+    report(FIRST, new ToCoordinator.Strain(0.1, 1, 0, 1), Map.of());
+    report(SECOND, 0.3, Map.of());
+    assertThat(balance.relieve(placement(FIRST, SECOND), SETTLED_NANOS, true)).contains(FIRST);
+    assertThat(balance.isDiskBound(FIRST)).isTrue();
+    assertThat(balance.copyWeight(FIRST)).isEqualTo(25);
+
+    assertThat(balance.relieve(placement(SECOND), 2 * SETTLED_NANOS, false)).contains(FIRST);
+    assertThat(balance.restore(placement(SECOND), 2 * SETTLED_NANOS)).isEmpty();
+    assertThat(balance.copyWeight(FIRST)).isEqualTo(5);
+  }
+
+  @Test
   void aNodeThatIsStillSlowGetsNothingBackThoughItHasRoom() {
     assertThat(Balance.levelWeight(21, 0.29, 0.25)).isEqualTo(21);
   }
@@ -67,6 +80,10 @@ class BalanceTest {
   }
 
   private void report(NodeId node, double busy, Map<Integer, Integer> hotShards) {
+    report(node, new ToCoordinator.Strain(busy, 0, 0, 1), hotShards);
+  }
+
+  private void report(NodeId node, ToCoordinator.Strain strain, Map<Integer, Integer> hotShards) {
     var work =
         new ToCoordinator.Work(
             1,
@@ -77,7 +94,6 @@ class BalanceTest {
             false,
             new TreeMap<>(hotShards),
             new ToCoordinator.Activity("reading"));
-    var strain = new ToCoordinator.Strain(busy, 0, 1);
     workers.accept(
         node,
         new ToCoordinator.WorkerStatus(

@@ -105,8 +105,10 @@ public final class StatusReports {
 
   private ToCoordinator.Strain strain(@Nullable Store store) {
     Usage usage = store == null ? null : store.usage();
+    Utilisation.Sample busy = utilisation.sample();
     return new ToCoordinator.Strain(
-        utilisation.sample(),
+        busy.lanes(),
+        busy.disk(),
         usage == null ? 0 : usage.pressure(),
         usage == null ? 1 : usage.freeDiskShare());
   }
