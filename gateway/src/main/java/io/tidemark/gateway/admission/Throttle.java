@@ -16,13 +16,16 @@ final class Throttle {
    */
   private static final long LONG_ROUND_NANOS = Duration.ofMillis(7).toNanos();
 
+  /** Once some are refused anyway, the others should be answered quickly. */
+  private static final long LONG_ROUND_WHILE_REFUSING_NANOS = Duration.ofMillis(5).toNanos();
+
   private static final long PATIENCE_NANOS = Duration.ofMillis(250).toNanos();
 
   /** How much longer it waits for a cause that will pass by itself. */
   private static final int PATIENCE_FACTOR = 12;
 
   /** One long step, such as loading classes, must not use up the patience alone. */
-  private static final long MOST_TROUBLE_PER_TICK_NANOS = PATIENCE_NANOS / 8;
+  private static final long MOST_TROUBLE_PER_TICK_NANOS = PATIENCE_NANOS / 4;
 
   /** How much CPU time the loop may save up, or owe. */
   private static final long MAX_CREDIT_NANOS = Duration.ofMillis(100).toNanos();
@@ -31,6 +34,9 @@ final class Throttle {
 
   /** A refusal still costs two system calls, so with less the loop would do little but refuse. */
   private static final double LEAST_SHARE = 1.0 / 4;
+
+  /** A standing queue goes sooner with less, and whoever is answered from it has waited long. */
+  private static final double LEAST_SHARE_OF_QUEUE = 1.0 / 8;
 
   /** A refusal costs a worker nothing. */
   private static final double LEAST_SHARE_FOR_WORKERS = 1.0 / 16;
@@ -87,8 +93,8 @@ final class Throttle {
       cutBack(elapsedNanos, LEAST_SHARE_FOR_WORKERS, 1);
     } else if (creditNanos < 0) {
       cutBack(elapsedNanos, LEAST_SHARE, 1);
-    } else if (cpuNanos > LONG_ROUND_NANOS) {
-      cutBack(elapsedNanos, LEAST_SHARE, unsettled ? PATIENCE_FACTOR : 1);
+    } else if (cpuNanos > (isRefusing() ? LONG_ROUND_WHILE_REFUSING_NANOS : LONG_ROUND_NANOS)) {
+      cutBack(elapsedNanos, LEAST_SHARE_OF_QUEUE, unsettled ? PATIENCE_FACTOR : 1);
     } else {
       // Not back to zero: even a swamped loop is idle while it waits for a confirmation.
       troubledNanos = Math.max(0, troubledNanos - elapsedNanos);
@@ -102,7 +108,7 @@ final class Throttle {
     troubledNanos = Math.min(PATIENCE_NANOS, troubledNanos + moreNanos / patienceFactor);
     if (isRefusing() || troubledNanos == PATIENCE_NANOS) {
       // By time, since ticks grow rarer as the queue grows.
-      double fall = Math.pow(DECREASE, (double) moreNanos / (2 * TICK_NANOS));
+      double fall = Math.pow(DECREASE, (double) elapsedNanos / TICK_NANOS);
       share = Math.max(Math.min(least, share + INCREASE), share * fall);
     }
   }

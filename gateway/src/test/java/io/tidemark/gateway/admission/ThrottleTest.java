@@ -26,7 +26,7 @@ class ThrottleTest {
     assertThat(admittedOfThousand()).isEqualTo(1000);
 
     ticks(100, 20, 20, Pressure.NONE);
-    assertThat(admittedOfThousand()).isEqualTo(250);
+    assertThat(admittedOfThousand()).isEqualTo(125);
   }
 
   @Test
@@ -47,7 +47,7 @@ class ThrottleTest {
   @Test
   void aStandingQueueIsShedUntilItIsGone() {
     ticks(100, 20, 20, Pressure.NONE);
-    assertThat(admittedOfThousand()).isEqualTo(250);
+    assertThat(admittedOfThousand()).isEqualTo(125);
     ticks(50, 4, 1, Pressure.NONE);
     assertThat(admittedOfThousand()).isEqualTo(1000);
   }
