@@ -17,7 +17,7 @@ public final class Pacing {
    */
   private static final long DEEP_BACKLOG_MILLIS = 3000;
 
-  private static final long DEEP_TARGET_NANOS = Duration.ofMillis(550).toNanos();
+  private static final long DEEP_TARGET_NANOS = Duration.ofMillis(500).toNanos();
 
   private static final int MIN_EVENTS = 2_000;
   private static final int MAX_EVENTS = 400_000;

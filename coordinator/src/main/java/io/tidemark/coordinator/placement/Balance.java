@@ -15,9 +15,10 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Gives less work to a node that cannot keep up while others can, whether its CPU or disk is slow or it has a hot
- * shard, and gives the work back once it has room. A process that joins a busy cluster starts with
- * little too, since its code is not compiled yet. Each change is a pause, so changes are few.
+ * Gives less work to a node that cannot keep up while others can, whether its CPU or disk is slow
+ * or it has a hot shard, and gives the work back once it has room. A process that joins a busy
+ * cluster starts with little too, since its code is not compiled yet. Each change is a pause, so
+ * changes are few.
  */
 final class Balance {
   private static final double SATURATED = 0.8;

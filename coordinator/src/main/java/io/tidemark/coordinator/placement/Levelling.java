@@ -57,7 +57,8 @@ final class Levelling {
       return Map.of();
     }
     Map<NodeId, Double> speeds = new HashMap<>();
-    sums.forEach((node, sum) -> speeds.put(node, weights.applyAsInt(node) * samples / (sum + 0.01)));
+    sums.forEach(
+        (node, sum) -> speeds.put(node, weights.applyAsInt(node) * samples / (sum + 0.01)));
     // The median, since all but one would lose weight if the fastest set the scale.
     double full = speeds.values().stream().sorted().toList().get(speeds.size() / 2);
     Map<NodeId, Integer> level = new HashMap<>();

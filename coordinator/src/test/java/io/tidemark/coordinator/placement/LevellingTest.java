@@ -48,7 +48,9 @@ class LevellingTest {
     return weights.getOrDefault(node, 100);
   }
 
-  /** Lets three workers of these speeds run at the pace of the one that is slowest for its share. */
+  /**
+   * Lets three workers of these speeds run at the pace of the one that is slowest for its share.
+   */
   private void run(int seconds, boolean backlog, double a, double b, double c) {
     for (int second = 0; second < seconds; second++) {
       Map<NodeId, Double> loads =
