@@ -32,7 +32,10 @@ public final class Linux {
   private static final long SCHED_FLAGS_OFFSET = 8;
   private static final long SCHED_RUNTIME_OFFSET = 24;
   private static final long SCHED_FLAG_RESET_ON_FORK = 1;
-  private static final long SHORTEST_SLICE_NANOS = 100_000;
+  private static final long PROMPT_SLICE_NANOS = 100_000;
+
+  /** Longer, since only a shorter slice takes the CPU from another. */
+  private static final long YIELDING_SLICE_NANOS = 300_000;
 
   private Linux() {}
 
@@ -43,14 +46,21 @@ public final class Linux {
    */
   public static Runnable prompt(Runnable body) {
     return () -> {
-      shortenTimeSlices();
+      setTimeSlice(PROMPT_SLICE_NANOS);
       body.run();
     };
   }
 
-  /** Lowers the calling thread's priority, which {@link Thread#setPriority} does not. */
-  public static void lowerThreadPriority(int niceness) {
-    call(NICE, niceness);
+  /**
+   * Returns a thread's body that first lowers its priority, which {@link Thread#setPriority} does
+   * not, and takes its share of a CPU in small pieces.
+   */
+  public static Runnable yielding(int niceness, Runnable body) {
+    return () -> {
+      call(NICE, niceness);
+      setTimeSlice(YIELDING_SLICE_NANOS);
+      body.run();
+    };
   }
 
   /** Returns a second descriptor for the same file or socket, or -1. */
@@ -58,7 +68,7 @@ public final class Linux {
     return call(DUP, descriptor);
   }
 
-  private static void shortenTimeSlices() {
+  private static void setTimeSlice(long nanos) {
     if (SYSCALL == null || SCHED_SETATTR == null) {
       return;
     }
@@ -68,7 +78,7 @@ public final class Linux {
           (long) SYSCALL.invokeExact(SCHED_SETATTR + 1, 0L, attributes, SCHED_ATTR_BYTES, 0L);
       if (status == 0 && attributes.get(JAVA_INT, SCHED_POLICY_OFFSET) == 0) {
         attributes.set(JAVA_LONG, SCHED_FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
-        attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, SHORTEST_SLICE_NANOS);
+        attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, nanos);
         var _ = (long) SYSCALL.invokeExact((long) SCHED_SETATTR, 0L, attributes, 0L, 0L);
       }
     } catch (Throwable e) {

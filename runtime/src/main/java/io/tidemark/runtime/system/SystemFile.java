@@ -1,5 +1,6 @@
 package io.tidemark.runtime.system;
 
+import io.tidemark.runtime.TimeSlice;
 import io.tidemark.runtime.Disk;
 import java.io.EOFException;
 import java.nio.ByteBuffer;
@@ -38,6 +39,7 @@ final class SystemFile implements Disk.File {
             int written = channel.write(nextPart(bytes), position);
             bytes.position(bytes.position() + written);
             position += written;
+            TimeSlice.check();
           }
         });
   }

@@ -134,28 +134,26 @@ public final class SystemPlatform implements Platform, AutoCloseable {
 
   @Override
   public Loop newLoop(String name) {
-    return newLoop(name, () -> {});
+    return newLoop(name, 0);
   }
 
-  private Loop newLoop(String name, Runnable setUp) {
-    var loop = new ThreadLoop(name, setUp, this::halt);
+  private Loop newLoop(String name, int niceness) {
+    var loop = new ThreadLoop(name, niceness, this::halt);
     loops.add(loop);
     return loop;
   }
 
   @Override
   public Loop newLaneLoop(String name) {
-    return newYieldingLoop(name, LANE_NICENESS);
+    return newLoop(name, LANE_NICENESS);
   }
 
   @Override
   public Loop newBulkLoop(String name) {
-    return newYieldingLoop(name, BULK_NICENESS);
+    return newLoop(name, BULK_NICENESS);
   }
 
-  private Loop newYieldingLoop(String name, int niceness) {
-    return newLoop(name, () -> Linux.lowerThreadPriority(niceness));
-  }
+  
 
   @Override
   public RandomGenerator newRandom() {

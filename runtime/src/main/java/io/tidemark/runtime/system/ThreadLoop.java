@@ -1,5 +1,7 @@
 package io.tidemark.runtime.system;
 
+import io.tidemark.runtime.Linux;
+import io.tidemark.runtime.TimeSlice;
 import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Loop;
 import java.time.Duration;
@@ -31,15 +33,17 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   /** The first task that throws ends the thread and is reported to {@code onFailure}. */
   public ThreadLoop(String name, Consumer<Throwable> onFailure) {
-    this(name, () -> {}, onFailure);
+    this(name, 0, onFailure);
   }
 
-  /** Makes a loop whose thread runs {@code setUp} before any task. */
-  ThreadLoop(String name, Runnable setUp, Consumer<Throwable> onFailure) {
-    tasks.add(setUp);
+  /** With a positive niceness, makes a loop for heavy work, which lets other threads go first. */
+  ThreadLoop(String name, int niceness, Consumer<Throwable> onFailure) {
     this.onFailure = onFailure;
     thread =
-        Thread.ofPlatform().name(name).daemon().stackSize(Codec.STACK_BYTES).unstarted(this::run);
+        niceness > 0
+            ? new TimeSlice.HeavyThread(Linux.yielding(niceness, this::run), name, Codec.STACK_BYTES)
+            : new Thread(null, this::run, name, Codec.STACK_BYTES);
+    thread.setDaemon(true);
   }
 
   @Override
@@ -84,6 +88,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
           sleep(nanosToNextTimer);
         } else {
           task.run();
+          TimeSlice.check();
         }
       }
     } catch (Throwable failure) {

@@ -1,5 +1,6 @@
 package io.tidemark.storage.shard;
 
+import io.tidemark.runtime.TimeSlice;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.NotInMemory;
 import io.tidemark.storage.StorageFailure;
@@ -92,6 +93,7 @@ final class Tables {
     } finally {
       Reference.reachabilityFence(memory);
     }
+    TimeSlice.check();
   }
 
   void excludingReaders(Runnable change) {
@@ -101,6 +103,7 @@ final class Tables {
     } finally {
       lock.unlockWrite(ticket);
     }
+    TimeSlice.check();
   }
 
   @Nullable Table find(TableId id) {

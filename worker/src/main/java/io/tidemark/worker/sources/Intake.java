@@ -1,5 +1,6 @@
 package io.tidemark.worker.sources;
 
+import io.tidemark.runtime.TimeSlice;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
@@ -65,6 +66,7 @@ public final class Intake {
       SourceIntake oldest = oldestBeside(source);
       int read = oldest.pollLive(batch, dataflow);
       events += read == 0 && !oldest.equals(source) ? source.pollLive(batch, dataflow) : read;
+      TimeSlice.check();
     }
     return events;
   }
