@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** System calls that Java lacks. Elsewhere than on Linux they do nothing. */
 public final class Linux {
+  /** Stands for the calling thread's id. */
+  public static final int THIS_THREAD = 0;
+
   private static final @Nullable MethodHandle NICE = find("nice");
   private static final @Nullable MethodHandle DUP = find("dup");
 
@@ -30,8 +33,11 @@ public final class Linux {
   private static final long SCHED_ATTR_BYTES = 48;
   private static final long SCHED_POLICY_OFFSET = 4;
   private static final long SCHED_FLAGS_OFFSET = 8;
+  private static final long SCHED_NICE_OFFSET = 16;
   private static final long SCHED_RUNTIME_OFFSET = 24;
   private static final long SCHED_FLAG_RESET_ON_FORK = 1;
+  private static final int SCHED_OTHER = 0;
+  private static final int SCHED_IDLE = 5;
   private static final long PROMPT_SLICE_NANOS = 100_000;
 
   /** Longer, since only a shorter slice takes the CPU from another. */
@@ -68,19 +74,53 @@ public final class Linux {
     return call(DUP, descriptor);
   }
 
-  private static void setTimeSlice(long nanos) {
-    if (SYSCALL == null || SCHED_SETATTR == null) {
-      return;
+  /** Returns the least value for a thread that has ended, or that is not of an ordinary class. */
+  public static int niceness(int thread) {
+    MemorySegment attributes = schedulingOf(thread);
+    return attributes == null ? Integer.MIN_VALUE : attributes.get(JAVA_INT, SCHED_NICE_OFFSET);
+  }
+
+  /**
+   * Moves a thread into the class that runs only when nothing else wants to, or back, and returns
+   * whether it could. The way back needs the right to raise a priority to the thread's own.
+   */
+  public static boolean setIdleClass(int thread, boolean idle) {
+    MemorySegment attributes = schedulingOf(thread);
+    if (attributes == null) {
+      return false;
     }
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
-      long status =
-          (long) SYSCALL.invokeExact(SCHED_SETATTR + 1, 0L, attributes, SCHED_ATTR_BYTES, 0L);
-      if (status == 0 && attributes.get(JAVA_INT, SCHED_POLICY_OFFSET) == 0) {
-        attributes.set(JAVA_LONG, SCHED_FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
-        attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, nanos);
-        var _ = (long) SYSCALL.invokeExact((long) SCHED_SETATTR, 0L, attributes, 0L, 0L);
-      }
+    attributes.set(JAVA_INT, SCHED_POLICY_OFFSET, idle ? SCHED_IDLE : SCHED_OTHER);
+    return schedule(thread, attributes);
+  }
+
+  private static void setTimeSlice(long nanos) {
+    MemorySegment attributes = schedulingOf(THIS_THREAD);
+    if (attributes != null) {
+      attributes.set(JAVA_LONG, SCHED_FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
+      attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, nanos);
+      var _ = schedule(THIS_THREAD, attributes);
+    }
+  }
+
+  /** Returns null also for a class that an operator has chosen. */
+  private static @Nullable MemorySegment schedulingOf(int thread) {
+    MemorySegment attributes = Arena.ofAuto().allocate(SCHED_ATTR_BYTES, Long.BYTES);
+    if (SCHED_SETATTR == null
+        || !syscall(SCHED_SETATTR + 1, thread, attributes, SCHED_ATTR_BYTES)) {
+      return null;
+    }
+    int policy = attributes.get(JAVA_INT, SCHED_POLICY_OFFSET);
+    return policy == SCHED_OTHER || policy == SCHED_IDLE ? attributes : null;
+  }
+
+  private static boolean schedule(int thread, MemorySegment attributes) {
+    return SCHED_SETATTR != null && syscall(SCHED_SETATTR, thread, attributes, 0);
+  }
+
+  private static boolean syscall(long number, long thread, MemorySegment attributes, long third) {
+    try {
+      return SYSCALL != null
+          && (long) SYSCALL.invokeExact(number, thread, attributes, third, 0L) == 0;
     } catch (Throwable e) {
       throw new IllegalStateException("a system call failed", e);
     }

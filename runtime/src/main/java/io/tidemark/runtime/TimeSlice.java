@@ -33,5 +33,9 @@ public final class TimeSlice {
     public HeavyThread(Runnable body, String name, long stackBytes) {
       super(null, body, name, stackBytes);
     }
+
+    public long cpuNanos() {
+      return Math.max(0, THREADS.getThreadCpuTime(threadId()));
+    }
   }
 }

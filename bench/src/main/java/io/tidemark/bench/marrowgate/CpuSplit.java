@@ -1,10 +1,12 @@
 package io.tidemark.bench.marrowgate;
 
-import io.tidemark.bench.watch.Usage;
+import io.tidemark.runtime.Cpus;
+import io.tidemark.runtime.Linux;
 import io.tidemark.testkit.Commands;
-import java.util.ArrayList;
+import java.io.IOException;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** CPU lists for taskset. Both are empty if nothing is confined. */
 record CpuSplit(String engine, String others) {
@@ -13,14 +15,11 @@ record CpuSplit(String engine, String others) {
     if (engineCores == 0) {
       return new CpuSplit("", "");
     }
-    String allowed =
-        Usage.procField(ProcessHandle.current().pid(), "status", "Cpus_allowed_list")
-            .orElseThrow(() -> new IllegalArgumentException("--engine-cores needs Linux"));
-    List<String> cpus = new ArrayList<>();
-    for (String range : allowed.split(",", -1)) {
-      String[] ends = range.split("-", -1);
-      IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
-          .forEach(cpu -> cpus.add(Integer.toString(cpu)));
+    List<String> cpus;
+    try {
+      cpus = Cpus.allowed().stream().map(Object::toString).toList();
+    } catch (IOException e) {
+      throw new IllegalArgumentException("--engine-cores needs Linux", e);
     }
     if (engineCores >= cpus.size()) {
       throw new IllegalArgumentException(
@@ -29,6 +28,24 @@ record CpuSplit(String engine, String others) {
     return new CpuSplit(
         String.join(",", cpus.subList(0, engineCores)),
         String.join(",", cpus.subList(engineCores, cpus.size())));
+  }
+
+  /**
+   * Starts something whose threads and processes let the senders of queries go first, since a
+   * sender's wait for a CPU would count as the engine's latency. Beside the engine they would
+   * starve.
+   */
+  <T> T behindQueries(Supplier<T> start) {
+    if (others.isEmpty()) {
+      return start.get();
+    }
+    return CompletableFuture.supplyAsync(
+            () -> {
+              var _ = Linux.setIdleClass(Linux.THIS_THREAD, true);
+              return start.get();
+            },
+            Thread.ofPlatform()::start)
+        .join();
   }
 
   /** Moves this process, and so all that it starts without a list of its own, off the engine. */

@@ -93,7 +93,7 @@ final class Run {
       return new ForeignEvents(marketplace.schedule());
     }
     if (!options.generator) {
-      return EventLoad.start(marketplace, testbed.brokers());
+      return testbed.cpus().behindQueries(() -> EventLoad.start(marketplace, testbed.brokers()));
     }
     execute(Scripts.generatedSources(options.seed, marketplace));
     // Otherwise each view would first have to catch up, which at some rates it never does.

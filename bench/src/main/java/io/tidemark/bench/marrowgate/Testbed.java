@@ -31,7 +31,7 @@ public final class Testbed implements AutoCloseable {
   private final Map<Long, Usage> spent = new ConcurrentHashMap<>();
   private @Nullable KafkaBroker broker;
   private @Nullable LocalCluster cluster;
-  private String engineCpus = "";
+  private CpuSplit cpus = CpuSplit.of(0);
   private boolean closed;
 
   public Testbed(TestbedOptions options) throws IOException {
@@ -46,9 +46,8 @@ public final class Testbed implements AutoCloseable {
   public void start() {
     // An interrupted run must not leave gigabytes behind.
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "clear-testbed"));
-    CpuSplit cpus = CpuSplit.of(options.engineCores);
+    cpus = CpuSplit.of(options.engineCores);
     cpus.leaveEngineCpus();
-    engineCpus = cpus.engine();
     int port =
         options.basePort > 0
             ? options.basePort
@@ -61,9 +60,10 @@ public final class Testbed implements AutoCloseable {
               "socket.send.buffer.bytes", "-1",
               "socket.receive.buffer.bytes", "-1");
       broker =
-          KafkaBroker.start(
-              new KafkaBroker.Options(
-                  kafkaDir, kafkaPort, kafkaPort + 1, KAFKA_HEAP_MIB, null, settings));
+          cpus.behindQueries(() ->
+              KafkaBroker.start(
+                  new KafkaBroker.Options(
+                      kafkaDir, kafkaPort, kafkaPort + 1, KAFKA_HEAP_MIB, null, settings)));
     }
     if (options.gateways.isEmpty()) {
       cluster =
@@ -80,7 +80,11 @@ public final class Testbed implements AutoCloseable {
 
   /** Returns the engine's CPUs as taskset lists them, or an empty text if it may use all. */
   public String engineCpus() {
-    return engineCpus;
+    return cpus.engine();
+  }
+
+  CpuSplit cpus() {
+    return cpus;
   }
 
   public String brokers() {

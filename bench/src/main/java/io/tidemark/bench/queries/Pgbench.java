@@ -1,17 +1,15 @@
 package io.tidemark.bench.queries;
 
 import io.tidemark.bench.wire.Gateway;
+import io.tidemark.runtime.Cpus;
 import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.PostgresServer;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,10 +22,6 @@ import java.util.stream.Stream;
 record Pgbench(List<Gateway> addresses, String account, String cpus) {
   private static final Pattern RATE = Pattern.compile("tps = ([0-9.]+)");
   private static final int THREADS = 3;
-  private static final double TICKS_PER_SECOND = 100;
-
-  /** The columns of /proc/stat for user, nice, system, interrupt and soft interrupt time. */
-  private static final int[] BUSY_COLUMNS = {1, 2, 3, 6, 7};
 
   /** Queries a second, and the CPUs that they kept busy. */
   record Rate(double perSecond, double cores) {
@@ -86,14 +80,7 @@ record Pgbench(List<Gateway> addresses, String account, String cpus) {
 
   /** Counts by CPU rather than by process, so that the kernel's work is the server's too. */
   private double busySeconds() throws IOException {
-    Set<String> names =
-        Stream.of(cpus.split(",", -1)).map(cpu -> "cpu" + cpu).collect(Collectors.toSet());
-    return Files.readAllLines(Path.of("/proc/stat")).stream()
-            .map(line -> line.split(" +", -1))
-            .filter(fields -> names.contains(fields[0]))
-            .flatMapToLong(
-                fields -> IntStream.of(BUSY_COLUMNS).mapToLong(i -> Long.parseLong(fields[i])))
-            .sum()
-        / TICKS_PER_SECOND;
+    return Cpus.times(Stream.of(cpus.split(",", -1)).map(Integer::valueOf).toList()).busyNanos()
+        / 1e9;
   }
 }

@@ -19,9 +19,12 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.runtime.Linux;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,8 +60,11 @@ public final class WireClient extends ByteToMessageDecoder {
 
   /** Returns loops for clients. With epoll, their timers are exact to microseconds. */
   public static EventLoopGroup newLoops(int threads) {
+    ThreadFactory named = new DefaultThreadFactory("queries");
     return new MultiThreadIoEventLoopGroup(
-        threads, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        threads,
+        (ThreadFactory) task -> named.newThread(Linux.prompt(task)),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   /** Connects and logs in. */

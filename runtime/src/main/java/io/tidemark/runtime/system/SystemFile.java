@@ -1,7 +1,7 @@
 package io.tidemark.runtime.system;
 
-import io.tidemark.runtime.TimeSlice;
 import io.tidemark.runtime.Disk;
+import io.tidemark.runtime.TimeSlice;
 import java.io.EOFException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -2,7 +2,6 @@ package io.tidemark.runtime.system;
 
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Disk;
-import io.tidemark.runtime.Linux;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
@@ -74,6 +73,8 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   private final SecureRandom seeds = new SecureRandom();
   private final Queue<ThreadLoop> loops = new ConcurrentLinkedQueue<>();
   private final Queue<Supplier<CompletableFuture<String>>> probes = new ConcurrentLinkedQueue<>();
+  private final RightOfWay rightOfWay =
+      new RightOfWay(LANE_NICENESS, () -> loops.stream().mapToLong(ThreadLoop::heavyNanos).sum());
   private final Consumer<Throwable> onHalt;
   private final DataFolder folder;
   private final NettyNetwork network;
@@ -153,7 +154,12 @@ public final class SystemPlatform implements Platform, AutoCloseable {
     return newLoop(name, BULK_NICENESS);
   }
 
-  
+  /**
+   * From now on, heavy work gets only the CPU time that is left over, as long as that is enough.
+   */
+  public void putQueriesFirst() {
+    rightOfWay.start();
+  }
 
   @Override
   public RandomGenerator newRandom() {
@@ -184,6 +190,7 @@ public final class SystemPlatform implements Platform, AutoCloseable {
    */
   @Override
   public void close() {
+    rightOfWay.close();
     network.close();
     loops.forEach(ThreadLoop::close);
     folder.close();

@@ -77,6 +77,9 @@ public final class Node implements AutoCloseable {
                   GatewayLimits.of(config.lanes(), config.roles().contains(Role.WORKER)),
                   config.credentials() == null ? null : config.credentials().security(),
                   StandardConnectors::validate));
+      if (gateway.isPresent() && config.roles().contains(Role.WORKER)) {
+        platform.putQueriesFirst();
+      }
       HttpPort.Sql sql =
           client.map(cluster -> new HttpPort.Sql(cluster, config.sqlAddress())).orElse(null);
       return new Node(

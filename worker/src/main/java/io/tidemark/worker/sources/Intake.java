@@ -1,6 +1,5 @@
 package io.tidemark.worker.sources;
 
-import io.tidemark.runtime.TimeSlice;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
@@ -9,6 +8,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.TimeSlice;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;
 import java.util.Comparator;
