@@ -5,6 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.ongres.scram.client.ScramClient;
+import com.ongres.scram.common.ScramFunctions;
+import com.ongres.scram.common.ScramMechanism;
+import com.ongres.scram.common.ServerFirstMessage;
+import com.ongres.scram.common.StringPreparation;
 import com.ongres.scram.common.exception.ScramException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -13,7 +17,9 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.tidemark.testkit.Logins;
 import java.io.File;
 import java.io.UncheckedIOException;
+import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
@@ -26,6 +32,12 @@ final class Login {
   private static final int ACCEPTS = 12;
   private static final String MECHANISM = "SCRAM-SHA-256";
   private static final Supplier<SslContext> TLS = Suppliers.memoize(Login::newTls);
+
+  /**
+   * Salting takes milliseconds on purpose. Thousands of clients share a few threads here, so their
+   * logins would count as their neighbours' latency.
+   */
+  private static final AtomicReference<byte @Nullable []> SALTED_PASSWORD = new AtomicReference<>();
 
   private final Channel channel;
   private boolean awaitsTls = Logins.CERTIFICATE != null;
@@ -51,19 +63,16 @@ final class Login {
   void authenticate(ByteBuf request) throws ScramException {
     switch (request.readInt()) {
       case ASKS_FOR_PASSWORD -> {
-        String password =
-            requireNonNull(Logins.PASSWORD, "the gateway asks for a password; set PGPASSWORD");
-        scram =
-            ScramClient.builder()
-                .advertisedMechanisms(List.of(MECHANISM))
-                .username("*")
-                .password(password.toCharArray())
-                .build();
+        ScramClient.PasswordBuildStage client =
+            ScramClient.builder().advertisedMechanisms(List.of(MECHANISM)).username("*");
+        byte[] salted = SALTED_PASSWORD.get();
+        scram = (salted == null ? client.password(password()) : client.saltedPassword(salted)).build();
         String first = scram.clientFirstMessage().toString();
         send(out -> Messages.firstProof(out, MECHANISM, first));
       }
       case CHALLENGES -> {
-        requireNonNull(scram).serverFirstMessage(request.toString(UTF_8));
+        ServerFirstMessage challenge = requireNonNull(scram).serverFirstMessage(request.toString(UTF_8));
+        SALTED_PASSWORD.updateAndGet(known -> known == null ? salt(challenge) : known);
         String last = scram.clientFinalMessage().toString();
         send(out -> Messages.lastProof(out, last));
       }
@@ -76,6 +85,14 @@ final class Login {
     ByteBuf out = channel.alloc().ioBuffer();
     message.accept(out);
     var _ = channel.writeAndFlush(out, channel.voidPromise());
+  }
+
+  private static char[] password() {
+    return requireNonNull(Logins.PASSWORD, "the gateway asks for a password; set PGPASSWORD").toCharArray();
+  }
+
+  private static byte[] salt(ServerFirstMessage challenge) {
+    return ScramFunctions.saltedPassword(ScramMechanism.SCRAM_SHA_256, StringPreparation.POSTGRESQL_PREPARATION, password(), Base64.getDecoder().decode(challenge.getSalt()), challenge.getIterationCount());
   }
 
   private static SslContext newTls() {

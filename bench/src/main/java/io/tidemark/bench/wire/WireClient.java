@@ -34,6 +34,7 @@ public final class WireClient extends ByteToMessageDecoder {
   /** Stands for the SQLSTATE of a request whose connection broke. */
   public static final String CONNECTION_LOST = "08006";
 
+  private static final String DISMISSED = "57P01";
   private static final int HEADER_BYTES = 5;
   private static final int PROBE_SECONDS = 5;
 
@@ -53,6 +54,7 @@ public final class WireClient extends ByteToMessageDecoder {
   private @Nullable Reply reply;
   private @Nullable List<String> rows;
   private @Nullable String error;
+  private boolean dismissed;
 
   public WireClient(Gateway gateway) {
     this.gateway = gateway;
@@ -96,7 +98,7 @@ public final class WireClient extends ByteToMessageDecoder {
   }
 
   public boolean isOpen() {
-    return channel != null && channel.isActive();
+    return channel != null && channel.isActive() && !dismissed;
   }
 
   /**
@@ -130,6 +132,11 @@ public final class WireClient extends ByteToMessageDecoder {
         rows.add(row(body));
       } else if (type == 'E') {
         error = errorField(body, 'C') + " " + errorField(body, 'M');
+        if (error.startsWith(DISMISSED)) {
+          dismissed = true;
+          close();
+          finish();
+        }
       } else if (type == 'Z') {
         finish();
       } else if (type == 'R') {
