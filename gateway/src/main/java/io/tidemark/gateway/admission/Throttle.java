@@ -24,6 +24,11 @@ final class Throttle {
   /** How much longer it waits for a cause that will pass by itself. */
   private static final int PATIENCE_FACTOR = 12;
 
+  /** Trouble at no more than this multiple of the usual rate is not the clients' doing. */
+  private static final double SURGE = 1.25;
+
+  private static final double USUAL_RATE_MEMORY_NANOS = 2e9;
+
   /** One long step, such as loading classes, must not use up the patience alone. */
   private static final long MOST_TROUBLE_PER_TICK_NANOS = PATIENCE_NANOS / 4;
 
@@ -50,6 +55,12 @@ final class Throttle {
   private long troubledNanos;
   private boolean unsettled;
 
+  /** Statements for each nanosecond, while the loop was calm. */
+  private double usualRate;
+
+  private long askedSinceCalm;
+  private long nanosSinceCalm;
+
   private long creditNanos = MAX_CREDIT_NANOS;
 
   /** Makes a throttle for a loop that may use this much of a CPU while ingest is behind. */
@@ -58,6 +69,7 @@ final class Throttle {
   }
 
   boolean admit() {
+    askedSinceCalm++;
     tickets += share;
     if (tickets < 1) {
       return false;
@@ -84,6 +96,7 @@ final class Throttle {
    * stand still, which is zero unless even its refusals take more than the budget.
    */
   long tick(long elapsedNanos, long cpuNanos, Pressure pressure) {
+    nanosSinceCalm += elapsedNanos;
     long earnedNanos = (long) (elapsedNanos * cpuBudget) - cpuNanos;
     creditNanos =
         pressure == Pressure.NONE
@@ -94,13 +107,23 @@ final class Throttle {
     } else if (creditNanos < 0) {
       cutBack(elapsedNanos, LEAST_SHARE, 1);
     } else if (cpuNanos > (isRefusing() ? LONG_ROUND_WHILE_REFUSING_NANOS : LONG_ROUND_NANOS)) {
-      cutBack(elapsedNanos, LEAST_SHARE_OF_QUEUE, unsettled ? PATIENCE_FACTOR : 1);
+      boolean usualDemand = askedSinceCalm < SURGE * usualRate * nanosSinceCalm;
+      cutBack(elapsedNanos, LEAST_SHARE_OF_QUEUE, unsettled || usualDemand ? PATIENCE_FACTOR : 1);
     } else {
       // Not back to zero: even a swamped loop is idle while it waits for a confirmation.
       troubledNanos = Math.max(0, troubledNanos - elapsedNanos);
       share = Math.min(1, share + INCREASE);
     }
+    if (isCalm()) {
+      learnUsualRate();
+    }
     return (long) (Math.max(0, -creditNanos - MAX_DEBT_NANOS) / cpuBudget);
+  }
+
+  private void learnUsualRate() {
+    usualRate = (usualRate * USUAL_RATE_MEMORY_NANOS + askedSinceCalm) / (USUAL_RATE_MEMORY_NANOS + nanosSinceCalm);
+    askedSinceCalm = 0;
+    nanosSinceCalm = 0;
   }
 
   private void cutBack(long elapsedNanos, double least, int patienceFactor) {

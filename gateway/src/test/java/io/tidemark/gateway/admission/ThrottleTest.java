@@ -30,6 +30,23 @@ class ThrottleTest {
   }
 
   @Test
+  void troubleAtTheUsualRateGetsSecondsToPass() {
+    serve(3000, 4, 1, 5);
+    serve(100, 20, 20, 5);
+    assertThat(throttle.isRefusing()).isFalse();
+
+    serve(60, 20, 20, 5);
+    assertThat(throttle.isRefusing()).isTrue();
+  }
+
+  @Test
+  void aSurgeIsShedAtOnce() {
+    serve(3000, 4, 1, 5);
+    serve(14, 20, 20, 10);
+    assertThat(throttle.isRefusing()).isTrue();
+  }
+
+  @Test
   void waitingForTheCpuRefusesNothing() {
     ticks(100, 40, 3, Pressure.NONE);
     assertThat(admittedOfThousand()).isEqualTo(1000);
@@ -65,6 +82,13 @@ class ThrottleTest {
   void strainedWorkersAreSparedMore() {
     ticks(200, 4, 1, Pressure.STRAINED);
     assertThat(admittedOfThousand()).isBetween(62L, 63L);
+  }
+
+  private void serve(int count, int millis, long cpuMillis, int statementsPerMilli) {
+    for (int i = 0; i < count; i++) {
+      IntStream.range(0, millis * statementsPerMilli).forEach(_ -> throttle.admit());
+      ticks(1, millis, cpuMillis, Pressure.NONE);
+    }
   }
 
   private long ticks(int count, long millis, long cpuMillis, Pressure pressure) {
