@@ -59,6 +59,9 @@ public final class Gateway implements AutoCloseable {
   private static final WriteBufferWaterMark UNSENT_BYTES =
       new WriteBufferWaterMark(64 << 10, 128 << 10);
 
+  private static final Duration RETIRING_STEP = Duration.ofMillis(50);
+  private static final int LEAST_RETIRED_PER_STEP = 50;
+
   private final EventLoopGroup loops;
   private final ExecutorService background;
   private final Subscriptions subscriptions;
@@ -172,10 +175,13 @@ public final class Gateway implements AutoCloseable {
   public void retire(Duration patience) throws InterruptedException {
     listening.channel().close().awaitUninterruptibly();
     long start = System.nanoTime();
+    // All at once, their clients' new logins would hold up the other gateways' queries.
+    long steps = Math.max(1, patience.dividedBy(RETIRING_STEP) / 2);
+    long perStep = Math.max(LEAST_RETIRED_PER_STEP, Math.ceilDiv(registry.size(), steps));
     do {
-      registry.retireAll();
-      Thread.sleep(50);
-    } while (!registry.isEmpty() && System.nanoTime() - start < patience.toNanos());
+      registry.retire(perStep);
+      Thread.sleep(RETIRING_STEP);
+    } while (registry.size() > 0 && System.nanoTime() - start < patience.toNanos());
   }
 
   /** Closes all connections, which rolls back their transactions. */

@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration LINGER = Duration.ofMillis(250);
 
   /** The objects of a session and its socket, with an ordinary query under way. */
   private static final int CONNECTION_BYTES = 3 << 10;
@@ -52,7 +53,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private boolean driving;
   private boolean driveAgain;
   private boolean closing;
-  private boolean retiring;
+  private volatile boolean retiring;
   private long outputBytes;
 
   public Connection(
@@ -77,6 +78,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
+    if (closing) {
+      ((ByteBuf) bytes).release();
+      return;
+    }
     in.add(channel.alloc(), (ByteBuf) bytes);
     if (conversation != null) {
       conversation.inputArrived();
@@ -125,12 +130,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void retire() {
-    channel
-        .eventLoop()
-        .execute(() -> {
-          retiring = true;
-          drive();
-        });
+    retiring = true;
+    channel.eventLoop().execute(this::drive);
+  }
+
+  boolean isRetiring() {
+    return retiring;
   }
 
   private void drive() {
@@ -165,9 +170,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       if (conversation.isTerminated()) {
         close();
       } else if (retiring && conversation.isAtRest()) {
-        refuse(
-            new SqlException(
-                SqlState.ADMIN_SHUTDOWN, "this gateway is stopping; connect to another"));
+        dismiss();
+        return;
       }
     }
     out.flushIfWanted();
@@ -215,6 +219,18 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     out.authenticated();
     out.cancelKey(cancelKey);
     conversation.readyForQuery();
+  }
+
+  /**
+   * Goes on reading for a moment. A statement may be on its way, and closing a socket with unread
+   * input resets it, so that the client would not learn that the statement has not run.
+   */
+  private void dismiss() {
+    closing = true;
+    out.error("FATAL", new SqlException(SqlState.ADMIN_SHUTDOWN, "this gateway is stopping; connect to another"), null);
+    out.flush();
+    channel.config().setAutoRead(true);
+    channel.eventLoop().schedule(() -> channel.close(), LINGER.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private void refuse(SqlException error) {

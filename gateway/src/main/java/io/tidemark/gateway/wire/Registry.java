@@ -30,13 +30,13 @@ public final class Registry {
     byKey.remove(key);
   }
 
-  /** Ends each session as soon as it is between statements and transactions. */
-  public void retireAll() {
-    byKey.values().forEach(Connection::retire);
+  /** Ends so many more sessions, each as soon as it is between statements and transactions. */
+  public void retire(long count) {
+    byKey.values().stream().filter(session -> !session.isRetiring()).limit(count).forEach(Connection::retire);
   }
 
-  public boolean isEmpty() {
-    return byKey.isEmpty();
+  public int size() {
+    return byKey.size();
   }
 
   /** Cancels a session's statement, from any thread, and then runs {@code afterwards}. */
