@@ -332,6 +332,7 @@ public final class Worker {
       durable = copies.durable();
     }
     return new StatusReports.Standing(
+        network.self(),
         incarnation,
         store,
         fault,

@@ -66,12 +66,14 @@ final class Login {
         ScramClient.PasswordBuildStage client =
             ScramClient.builder().advertisedMechanisms(List.of(MECHANISM)).username("*");
         byte[] salted = SALTED_PASSWORD.get();
-        scram = (salted == null ? client.password(password()) : client.saltedPassword(salted)).build();
+        scram =
+            (salted == null ? client.password(password()) : client.saltedPassword(salted)).build();
         String first = scram.clientFirstMessage().toString();
         send(out -> Messages.firstProof(out, MECHANISM, first));
       }
       case CHALLENGES -> {
-        ServerFirstMessage challenge = requireNonNull(scram).serverFirstMessage(request.toString(UTF_8));
+        ServerFirstMessage challenge =
+            requireNonNull(scram).serverFirstMessage(request.toString(UTF_8));
         SALTED_PASSWORD.updateAndGet(known -> known == null ? salt(challenge) : known);
         String last = scram.clientFinalMessage().toString();
         send(out -> Messages.lastProof(out, last));
@@ -88,11 +90,17 @@ final class Login {
   }
 
   private static char[] password() {
-    return requireNonNull(Logins.PASSWORD, "the gateway asks for a password; set PGPASSWORD").toCharArray();
+    return requireNonNull(Logins.PASSWORD, "the gateway asks for a password; set PGPASSWORD")
+        .toCharArray();
   }
 
   private static byte[] salt(ServerFirstMessage challenge) {
-    return ScramFunctions.saltedPassword(ScramMechanism.SCRAM_SHA_256, StringPreparation.POSTGRESQL_PREPARATION, password(), Base64.getDecoder().decode(challenge.getSalt()), challenge.getIterationCount());
+    return ScramFunctions.saltedPassword(
+        ScramMechanism.SCRAM_SHA_256,
+        StringPreparation.POSTGRESQL_PREPARATION,
+        password(),
+        Base64.getDecoder().decode(challenge.getSalt()),
+        challenge.getIterationCount());
   }
 
   private static SslContext newTls() {

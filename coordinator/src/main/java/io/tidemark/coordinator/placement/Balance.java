@@ -3,6 +3,7 @@ package io.tidemark.coordinator.placement;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Placement.Member;
 import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ final class Balance {
   private static final long WARM_AFTER_NANOS = Duration.ofSeconds(8).toNanos();
   private static final long RESTORE_AFTER_NANOS = Duration.ofSeconds(30).toNanos();
 
+  private final Clock clock;
   private final Workers workers;
   private final Map<NodeId, Standing> standings = new HashMap<>();
   private final Map<Integer, Integer> hotShards = new HashMap<>();
@@ -63,15 +65,22 @@ final class Balance {
   private final Levelling levelling = new Levelling();
   private boolean backlog;
 
+  /** Since when each node that warms up has been a member with its present weight. */
+  private final Map<NodeId, Long> warmingSinceNanos = new HashMap<>();
+
   private record Standing(long incarnation, int weight, boolean warming) {}
 
-  Balance(Workers workers, Placement placement) {
+  /** A lowered weight is taken for a newcomer's until its node says otherwise. */
+  Balance(Clock clock, Workers workers, Placement placement) {
+    this.clock = clock;
     this.workers = workers;
     placement
         .members()
         .forEach(member ->
             standings.put(
-                member.node(), new Standing(member.incarnation(), member.weight(), false)));
+                member.node(),
+                new Standing(
+                    member.incarnation(), member.weight(), member.weight() < Member.FULL_WEIGHT)));
   }
 
   /** Returns the share of sources and leads of a node that is up, in percent of a full one. */
@@ -155,7 +164,7 @@ final class Balance {
       int weight = standing.weight;
       if (standing.warming) {
         boolean hasRoom = loads.of(node) < Math.max(others - MARGIN, ROOMY);
-        if (hasRoom && generationNanos > WARM_AFTER_NANOS && members.contains(node)) {
+        if (members.contains(node) && hasWarmed(node, generationNanos) && hasRoom) {
           weight *= WARMING_STEP;
         }
       } else if (generationNanos > RESTORE_AFTER_NANOS && !backlog) {
@@ -185,6 +194,12 @@ final class Balance {
     return level >= 1.5 * weight ? (int) level : weight;
   }
 
+  /** Counts across generations, since a rolling restart starts one every few seconds. */
+  private boolean hasWarmed(NodeId node, long generationNanos) {
+    long sinceNanos = warmingSinceNanos.computeIfAbsent(node, _ -> clock.nanos() - generationNanos);
+    return clock.nanos() - sinceNanos > WARM_AFTER_NANOS;
+  }
+
   private Standing standing(NodeId node) {
     long incarnation = workers.status(node).incarnation();
     Standing known = standings.get(node);
@@ -198,11 +213,16 @@ final class Balance {
               .anyMatch(other -> busy(other) > COLD_KEEPS_UP);
       known = new Standing(incarnation, warming ? NEWCOMER_WEIGHT : Member.FULL_WEIGHT, warming);
       standings.put(node, known);
+      warmingSinceNanos.remove(node);
+    } else if (known.warming && !workers.status(node).newcomer()) {
+      known = new Standing(incarnation, known.weight, false);
+      standings.put(node, known);
     }
     return known;
   }
 
   private void reweigh(NodeId node, int weight, boolean warming) {
+    warmingSinceNanos.remove(node);
     standings.put(
         node,
         new Standing(

@@ -74,7 +74,7 @@ public final class Supervisor {
     this.formation = formation;
     this.leavers = leavers;
     this.probation = new Probation(clock);
-    this.balance = new Balance(workers, placement);
+    this.balance = new Balance(clock, workers, placement);
     this.rehoming = new Rehoming(clock, workers, leavers, balance);
     this.startedNanos = clock.nanos();
     this.levelNanos = startedNanos;

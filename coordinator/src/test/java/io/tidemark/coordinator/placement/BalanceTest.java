@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,8 +22,10 @@ class BalanceTest {
   private static final long SETTLED_NANOS = Duration.ofMinutes(1).toNanos();
   private static final int SHARD = 7;
 
-  private final Workers workers = workersOnAStillClock();
-  private final Balance balance = new Balance(workers, placement(FIRST, SECOND));
+  private final Simulation simulation = new Simulation(1);
+  private final Platform platform = startCoordinator();
+  private final Workers workers = new Workers(platform.clock(), platform.network());
+  private final Balance balance = new Balance(platform.clock(), workers, placement(FIRST, SECOND));
   private long sequence;
 
   @Test
@@ -34,6 +37,28 @@ class BalanceTest {
     assertThat(balance.restore(placement(FIRST, SECOND, NEWCOMER), SETTLED_NANOS))
         .contains(NEWCOMER);
     assertThat(balance.cost(SHARD)).isEqualTo(1);
+  }
+
+  @Test
+  void aNewLeaderTellsANewcomerFromASlowNode() {
+    Balance inherited = new Balance(platform.clock(), workers, placement(12, FIRST, NEWCOMER));
+    report(FIRST, 0.3, Map.of());
+    report(NEWCOMER, 0.3, Map.of());
+
+    assertThat(inherited.copyWeight(NEWCOMER)).isEqualTo(100);
+    assertThat(inherited.copyWeight(FIRST)).isEqualTo(30);
+  }
+
+  @Test
+  void aNewcomerWarmsUpThoughGenerationsAreShort() {
+    for (int generation = 0; generation < 3; generation++) {
+      pass(3);
+      report(FIRST, 0.3, Map.of());
+      report(NEWCOMER, 0.1, Map.of());
+      assertThat(balance.weight(NEWCOMER)).isEqualTo(12);
+      balance.restore(placement(FIRST, NEWCOMER), Duration.ofSeconds(3).toNanos());
+    }
+    assertThat(balance.weight(NEWCOMER)).isEqualTo(36);
   }
 
   @Test
@@ -97,32 +122,47 @@ class BalanceTest {
     workers.accept(
         node,
         new ToCoordinator.WorkerStatus(
-            1, ++sequence, "", node.name(), "", null, strain, false, 1, List.of(), work),
+            1,
+            ++sequence,
+            "",
+            node.name(),
+            "",
+            null,
+            strain,
+            false,
+            node.equals(NEWCOMER),
+            1,
+            List.of(),
+            work),
         true);
   }
 
   private static Placement placement(NodeId... members) {
+    return placement(100, members);
+  }
+
+  private static Placement placement(int weight, NodeId... members) {
     Placement none = Placement.NONE;
     return new Placement(
         1,
         1,
         none.base(),
         none.lineage(),
-        Stream.of(members).map(node -> new Placement.Member(node, 1, 100)).toList(),
+        Stream.of(members).map(node -> new Placement.Member(node, 1, weight)).toList(),
         none.addresses(),
         1,
         none.shards(),
         none.grid());
   }
 
-  private static Workers workersOnAStillClock() {
-    List<Workers> made = new ArrayList<>();
-    Simulation simulation = new Simulation(1);
-    simulation
-        .addNode(
-            new NodeId("c1"),
-            platform -> made.add(new Workers(platform.clock(), platform.network())))
-        .start();
-    return made.getFirst();
+  /** Nodes that have not reported since count as down. */
+  private void pass(int seconds) {
+    simulation.runFor(Duration.ofSeconds(seconds));
+  }
+
+  private Platform startCoordinator() {
+    List<Platform> started = new ArrayList<>();
+    simulation.addNode(new NodeId("c1"), started::add).start();
+    return started.getFirst();
   }
 }

@@ -121,7 +121,9 @@ final class Throttle {
   }
 
   private void learnUsualRate() {
-    usualRate = (usualRate * USUAL_RATE_MEMORY_NANOS + askedSinceCalm) / (USUAL_RATE_MEMORY_NANOS + nanosSinceCalm);
+    usualRate =
+        (usualRate * USUAL_RATE_MEMORY_NANOS + askedSinceCalm)
+            / (USUAL_RATE_MEMORY_NANOS + nanosSinceCalm);
     askedSinceCalm = 0;
     nanosSinceCalm = 0;
   }

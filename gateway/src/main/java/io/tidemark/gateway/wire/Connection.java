@@ -227,7 +227,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
    */
   private void dismiss() {
     closing = true;
-    out.error("FATAL", new SqlException(SqlState.ADMIN_SHUTDOWN, "this gateway is stopping; connect to another"), null);
+    out.error(
+        "FATAL",
+        new SqlException(SqlState.ADMIN_SHUTDOWN, "this gateway is stopping; connect to another"),
+        null);
     out.flush();
     channel.config().setAutoRead(true);
     channel.eventLoop().schedule(() -> channel.close(), LINGER.toMillis(), TimeUnit.MILLISECONDS);

@@ -32,7 +32,10 @@ public final class Registry {
 
   /** Ends so many more sessions, each as soon as it is between statements and transactions. */
   public void retire(long count) {
-    byKey.values().stream().filter(session -> !session.isRetiring()).limit(count).forEach(Connection::retire);
+    byKey.values().stream()
+        .filter(session -> !session.isRetiring())
+        .limit(count)
+        .forEach(Connection::retire);
   }
 
   public int size() {

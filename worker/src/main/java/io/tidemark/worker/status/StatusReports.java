@@ -1,11 +1,13 @@
 package io.tidemark.worker.status;
 
 import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.Placement.Member;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import io.tidemark.storage.Store;
 import io.tidemark.storage.Usage;
+import io.tidemark.types.NodeId;
 import io.tidemark.worker.Utilisation;
 import io.tidemark.worker.Worker;
 import java.time.Duration;
@@ -30,9 +32,11 @@ public final class StatusReports {
   private Duration heartbeat = WAITING;
   private long sequence;
   private long sentNanos;
+  private @Nullable Member fullMember;
 
   /** What a worker knows of itself, as {@link ToCoordinator.WorkerStatus} describes it. */
   public record Standing(
+      NodeId node,
       long incarnation,
       @Nullable Store store,
       @Nullable String fault,
@@ -97,10 +101,19 @@ public final class StatusReports {
             now.fault(),
             strain(now.store()),
             now.cold(),
+            isNewcomer(now),
             placement.version(),
             now.durable(),
             now.work()),
         news);
+  }
+
+  private boolean isNewcomer(Standing now) {
+    Member full = new Member(now.node(), now.incarnation(), Member.FULL_WEIGHT);
+    if (!full.equals(fullMember) && now.placement().members().contains(full)) {
+      fullMember = full;
+    }
+    return !full.equals(fullMember);
   }
 
   private ToCoordinator.Strain strain(@Nullable Store store) {
