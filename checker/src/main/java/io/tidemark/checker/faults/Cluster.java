@@ -135,6 +135,7 @@ public final class Cluster implements AutoCloseable {
                 "--coordinators=" + coordinators,
                 "--listen=" + listeningPort(node),
                 "--advertise=" + HOST + advertisedPort(node),
+                "--machine=" + name(node),
                 "--memory=" + layout.memory,
                 "--shards=" + layout.shards,
                 "--workers=" + layout.nodes,
