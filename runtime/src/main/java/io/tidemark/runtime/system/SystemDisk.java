@@ -1,5 +1,7 @@
 package io.tidemark.runtime.system;
 
+import java.io.File;
+
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -9,12 +11,16 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** A folder of the file system. */
 public final class SystemDisk implements Disk {
+private static final FileAttribute<?> OWNER_ONLY = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
   private final Path folder;
 
   /** Creates the folder if it is missing, and makes its name durable. */
@@ -89,7 +95,7 @@ public final class SystemDisk implements Disk {
     return folder.toString();
   }
 
-  /** As {@link Files#createDirectories}, but a power cut does not undo it. */
+  /** As {@link Files#createDirectories}, but a power cut does not undo it. Only the owner may enter: the data holds rows, hashes and sources' passwords. */
   public static void createDurably(Path folder) throws IOException {
     Path parent = folder.toAbsolutePath().getParent();
     if (parent == null) {
@@ -97,7 +103,7 @@ public final class SystemDisk implements Disk {
     }
     if (!Files.isDirectory(folder)) {
       createDurably(parent);
-      Files.createDirectories(folder);
+      Files.createDirectories(folder, OWNER_ONLY);
       sync(parent);
     } else if (Files.isWritable(parent) && Files.isReadable(parent)) {
       // Whoever made it may not have synced, or was killed first.

@@ -1,5 +1,7 @@
 package io.tidemark.runtime.system;
 
+import java.nio.file.attribute.PosixFilePermissions;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,7 +41,15 @@ class SystemPlatformTest {
   }
 
   @Test
-  void refusesTheFolderOfAnotherNodeClusterOrFormat() throws IOException {
+void onlyItsOwnerMayReadANodesData() throws IOException {
+try (var platform = open("ann", "blue")) {
+platform.disk().folder("secrets").replace("log", new byte[1]);
+}
+assertThat(Files.getPosixFilePermissions(folder.resolve("secrets"))).isEqualTo(PosixFilePermissions.fromString("rwx------"));
+}
+
+@Test
+void refusesTheFolderOfAnotherNodeClusterOrFormat() throws IOException {
     open("ann", "blue").close();
 
     assertThatThrownBy(() -> open("bob", "blue"))

@@ -1,5 +1,7 @@
 package io.tidemark.server.cli;
 
+import java.net.InetAddress;
+
 import java.net.InetSocketAddress;
 import java.net.URI;
 import picocli.CommandLine.ITypeConverter;
@@ -7,7 +9,12 @@ import picocli.CommandLine.TypeConversionException;
 
 /** An address as operators write it. A bare port means loopback. */
 record HostAndPort(String host, int port) {
-  InetSocketAddress resolve() {
+  boolean isLoopback() {
+InetAddress address = resolve().getAddress();
+return address != null && address.isLoopbackAddress();
+}
+
+InetSocketAddress resolve() {
     return new InetSocketAddress(host, port);
   }
 

@@ -19,11 +19,11 @@ public final class LocalSql {
   /** Takes a timeout of zero for none. */
   static Connection connect(InetSocketAddress address, Duration timeout) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://%s:%d/tidemark?user=tidemark&sslmode=%s&socketTimeout=%d"
+        "jdbc:postgresql://%s:%d/tidemark?user=tidemark&%s&socketTimeout=%d"
             .formatted(
                 address.getHostString(),
                 address.getPort(),
-                address.getAddress().isLoopbackAddress() ? "disable" : "prefer",
+                address.getAddress().isLoopbackAddress() ? "sslmode=disable" : "channelBinding=require",
                 timeout.toSeconds()),
         null,
         System.getenv("PGPASSWORD"));
