@@ -1,5 +1,7 @@
 package io.tidemark.fuzz;
 
+import java.util.regex.Pattern;
+
 import com.code_intelligence.jazzer.Jazzer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +25,8 @@ public final class Fuzz {
     for (byte[] input : target.inputs()) {
       Files.write(corpus.resolve("kept-" + Arrays.hashCode(input)), input);
     }
-    List<String> options =
+    Path words = Files.write(folder.resolve("words.dict"), dictionary());
+List<String> options =
         new ArrayList<>(
             List.of(
                 "--target_class=" + Fuzz.class.getName(),
@@ -34,7 +37,8 @@ public final class Fuzz {
                     + ":com.code_intelligence.jazzer.sanitizers.UnsafeSanitizer",
                 "--reproducer_path=" + folder,
                 "-artifact_prefix=" + folder + "/",
-                "-max_len=1024",
+                "-dict=" + words,
+"-max_len=1024",
                 "-timeout=40",
                 "-print_final_stats=1",
                 corpus.toString()));
@@ -42,7 +46,13 @@ public final class Fuzz {
     Jazzer.main(options.toArray(String[]::new));
   }
 
-  /** Jazzer calls this. */
+  /** Changing single bytes rarely turns one keyword into another. */
+private static List<String> dictionary() {
+Pattern word = Pattern.compile("[a-z_]{2,}[ (]?|[-0-9.]{2,20}");
+return target.inputs().stream().flatMap(input -> word.matcher(Target.text(input, 0)).results()).map(found -> '"' + found.group() + '"').distinct().toList();
+}
+
+/** Jazzer calls this. */
   public static void fuzzerTestOneInput(byte[] input) {
     try {
       target.check(input);

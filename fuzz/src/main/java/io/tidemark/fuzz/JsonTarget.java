@@ -1,5 +1,7 @@
 package io.tidemark.fuzz;
 
+import java.util.Arrays;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.connectors.json.Events;
@@ -68,7 +70,8 @@ final class JsonTarget {
     wanted.set(0, READ.size());
     JsonDecoder decoder = new JsonDecoder(COLUMNS, wanted);
     Events events = new Events().in(bytes);
-    for (int i = 0; i < LESSON_EVENTS; i++) {
+    boolean teaches = reference(Arrays.copyOf(bytes, bounds.get(1))).isPresent();
+for (int i = 0; teaches && i < LESSON_EVENTS; i++) {
       events.add(0, bounds.get(1));
     }
     decoder.addAll(events, (_, _) -> {});

@@ -34,7 +34,7 @@ final class SqlTarget {
   private static final Pattern UNSETTLED =
       Pattern.compile(
           "(?is)limit|offset|fetch|distinct\\W*on|row_number|_agg|now|current_|localtime|version|user"
-              + "|age\\W*\\(|pg_|information_schema|tidemark|notes|clicks|reg[a-z]+|oid");
+              + "|age\\W*\\(|pg_|_description|information_schema|tidemark|notes|clicks|reg[a-z]+|oid");
 
   private SqlTarget() {}
 

@@ -22,7 +22,7 @@ final class DateTimeText {
           (?: (?:T|\\s+) (?<hour>\\d\\d?) : (?<minute>\\d\\d?)
               (?: : (?<second>\\d\\d?) (?<fraction>\\.\\d*)? )? (?: \\s* (?<half>[AP]M) \\b )? )?
           (?<era1> \\s+ (?:BC|AD) \\b )?
-          (?: \\s* (?<sign>[+-]) (?<zoneHour>\\d\\d??) (?: :? (?<zoneMinute>\\d\\d) (?: : (?<zoneSecond>\\d\\d) )? )?
+          (?: \\s* (?<sign>[+-]) (?<zoneHour>\\d\\d??) (?: :? (?<zoneMinute>\\d\\d) (?: (?<=:\\d\\d) : (?<zoneSecond>\\d\\d) )? )?
             | \\s* (?<zone> Z | UTC | GMT | [A-Z]+/[A-Z_/-]+ ) )?
           (?<era2> \\s+ (?:BC|AD) )?
           """);
