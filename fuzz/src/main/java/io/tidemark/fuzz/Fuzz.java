@@ -1,7 +1,5 @@
 package io.tidemark.fuzz;
 
-import java.util.regex.Pattern;
-
 import com.code_intelligence.jazzer.Jazzer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** Runs Jazzer on one target, from its kept inputs and the corpus of earlier runs. */
 public final class Fuzz {
@@ -26,7 +25,7 @@ public final class Fuzz {
       Files.write(corpus.resolve("kept-" + Arrays.hashCode(input)), input);
     }
     Path words = Files.write(folder.resolve("words.dict"), dictionary());
-List<String> options =
+    List<String> options =
         new ArrayList<>(
             List.of(
                 "--target_class=" + Fuzz.class.getName(),
@@ -38,7 +37,7 @@ List<String> options =
                 "--reproducer_path=" + folder,
                 "-artifact_prefix=" + folder + "/",
                 "-dict=" + words,
-"-max_len=1024",
+                "-max_len=1024",
                 "-timeout=40",
                 "-print_final_stats=1",
                 corpus.toString()));
@@ -47,12 +46,16 @@ List<String> options =
   }
 
   /** Changing single bytes rarely turns one keyword into another. */
-private static List<String> dictionary() {
-Pattern word = Pattern.compile("[a-z_]{2,}[ (]?|[-0-9.]{2,20}");
-return target.inputs().stream().flatMap(input -> word.matcher(Target.text(input, 0)).results()).map(found -> '"' + found.group() + '"').distinct().toList();
-}
+  private static List<String> dictionary() {
+    Pattern word = Pattern.compile("[a-z_]{2,}[ (]?|[-0-9.]{2,20}");
+    return target.inputs().stream()
+        .flatMap(input -> word.matcher(Target.text(input, 0)).results())
+        .map(found -> '"' + found.group() + '"')
+        .distinct()
+        .toList();
+  }
 
-/** Jazzer calls this. */
+  /** Jazzer calls this. */
   public static void fuzzerTestOneInput(byte[] input) {
     try {
       target.check(input);

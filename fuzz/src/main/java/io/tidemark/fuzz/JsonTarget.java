@@ -1,7 +1,5 @@
 package io.tidemark.fuzz;
 
-import java.util.Arrays;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.connectors.json.Events;
@@ -13,6 +11,7 @@ import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.text.Utf8;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -71,7 +70,7 @@ final class JsonTarget {
     JsonDecoder decoder = new JsonDecoder(COLUMNS, wanted);
     Events events = new Events().in(bytes);
     boolean teaches = reference(Arrays.copyOf(bytes, bounds.get(1))).isPresent();
-for (int i = 0; teaches && i < LESSON_EVENTS; i++) {
+    for (int i = 0; teaches && i < LESSON_EVENTS; i++) {
       events.add(0, bounds.get(1));
     }
     decoder.addAll(events, (_, _) -> {});

@@ -210,4 +210,12 @@ class ProtocolTest extends GatewayFixture {
       assertThat(other.untilReady()).contains("application_name=a b\\", "ready I");
     }
   }
+
+  @Test
+  void aPortalEndsWithItsBlockThoughAnotherBeginsAtOnce() throws IOException {
+    client.query("BEGIN");
+    client.parse("", "SELECT n FROM numbers").bind("p", "").execute("p", 2).sync();
+    client.query("COMMIT; BEGIN");
+    assertThat(client.execute("p", 2).sync()).containsExactly("ERROR 34000", "ready E");
+  }
 }

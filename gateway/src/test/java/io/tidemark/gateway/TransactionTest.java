@@ -155,4 +155,13 @@ class TransactionTest extends GatewayFixture {
   void resettingAllSettingsLeavesABlockReadOnly() throws IOException {
     assertThat(client.query("BEGIN READ ONLY; RESET ALL; " + INSERT_1)).contains("ERROR 25006");
   }
+
+  @Test
+  void theDefaultAccessModeHoldsForLaterTransactionsThatStateNone() throws IOException {
+    client.query("SET default_transaction_read_only = on");
+    assertThat(client.value("SHOW transaction_read_only")).isEqualTo("on");
+    assertThat(client.query(INSERT_1)).startsWith("ERROR 25006");
+    assertThat(client.query("BEGIN READ WRITE; " + INSERT_1 + "; COMMIT")).contains("COMMIT");
+    assertThat(client.query("BEGIN; " + INSERT_2)).contains("ERROR 25006");
+  }
 }

@@ -149,7 +149,7 @@ public sealed interface Statement {
   }
 
   /** BEGIN or START TRANSACTION. */
-  record Begin(boolean readOnly) implements Statement {}
+  record Begin(@Nullable Boolean readOnly) implements Statement {}
 
   /** COMMIT or END. */
   record Commit() implements Statement {}

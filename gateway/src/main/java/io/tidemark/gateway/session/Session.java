@@ -13,6 +13,7 @@ import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client's state between statements.
@@ -42,6 +43,7 @@ public final class Session implements AutoCloseable {
   private final OpenTransaction transaction;
   private final Capacity.Account texts;
   private Status status = Status.IMPLICIT;
+  private int blocksEnded;
   private boolean admitted;
 
   public Session(Services services, Waiter waiter, String user, Settings settings) {
@@ -139,18 +141,24 @@ public final class Session implements AutoCloseable {
     return pin.isPresent() ? services.cluster().pinned(pin.getAsLong()) : confirmations.next();
   }
 
-  public void begin(boolean readOnly) {
+  /** Returns a number that changes whenever a block ends. */
+  public int blocksEnded() {
+    return blocksEnded;
+  }
+
+  /** Takes null for a block that says neither READ ONLY nor READ WRITE. */
+  public void begin(@Nullable Boolean readOnly) {
     status = Status.IN_BLOCK;
     changes.setPartlyCommitted(false);
-    if (readOnly) {
-      variables.set(Setting.TRANSACTION_READ_ONLY, "on", true);
+    if (readOnly != null) {
+      variables.set(Setting.TRANSACTION_READ_ONLY, readOnly ? "on" : "off", true);
     }
   }
 
   /** Starts to commit. Call {@link #committed} once that has succeeded, and else {@link #fail}. */
   public CompletableFuture<?> commit() {
     // Whatever the outcome, the block is over.
-    status = Status.IMPLICIT;
+    endBlock();
     Statement.Ddl ddl = transaction.deferredDdl();
     Transaction writes = transaction.hasWritten() ? transaction.writes() : null;
     transaction.close();
@@ -166,8 +174,13 @@ public final class Session implements AutoCloseable {
     changes.settle();
   }
 
-  public void rollBack() {
+  private void endBlock() {
+    blocksEnded += inBlock() ? 1 : 0;
     status = Status.IMPLICIT;
+  }
+
+  public void rollBack() {
+    endBlock();
     transaction.close();
     variables.rollBack();
   }

@@ -12,8 +12,8 @@ public final class Variables {
 
   private Settings current;
 
-  Variables(Settings initial) {
-    this.initial = initial;
+  Variables(Settings atLogin) {
+    initial = forNextTransaction(atLogin);
     committed = initial;
     afterCommit = initial;
     current = initial;
@@ -24,8 +24,7 @@ public final class Variables {
   }
 
   public boolean isReadOnly() {
-    return current.get(Setting.TRANSACTION_READ_ONLY).equals("on")
-        || current.get(Setting.DEFAULT_TRANSACTION_READ_ONLY).equals("on");
+    return current.get(Setting.TRANSACTION_READ_ONLY).equals("on");
   }
 
   /** Sets a variable, or with a null value gives it the one that it had at the session's start. */
@@ -33,7 +32,7 @@ public final class Variables {
     String next = value == null ? initial.get(setting) : value;
     current = current.with(setting, next);
     if (!local && setting != Setting.TRANSACTION_READ_ONLY) {
-      afterCommit = afterCommit.with(setting, next);
+      afterCommit = forNextTransaction(afterCommit.with(setting, next));
     }
   }
 
@@ -41,6 +40,11 @@ public final class Variables {
     afterCommit = initial;
     current =
         initial.with(Setting.TRANSACTION_READ_ONLY, current.get(Setting.TRANSACTION_READ_ONLY));
+  }
+
+  private static Settings forNextTransaction(Settings settings) {
+    return settings.with(
+        Setting.TRANSACTION_READ_ONLY, settings.get(Setting.DEFAULT_TRANSACTION_READ_ONLY));
   }
 
   void commit() {

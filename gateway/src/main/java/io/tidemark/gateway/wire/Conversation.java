@@ -42,6 +42,7 @@ final class Conversation implements AutoCloseable {
   private boolean skipping;
 
   private boolean terminated;
+  private int blocksEnded;
 
   /** When the request in hand was first read, or 0 between requests. */
   private long beganNanos;
@@ -116,6 +117,7 @@ final class Conversation implements AutoCloseable {
 
   void readyForQuery() {
     if (session.status() != Session.Status.IN_BLOCK) {
+      blocksEnded = session.blocksEnded();
       extended.closePortals();
     }
     if (beganNanos != 0) {
@@ -152,6 +154,11 @@ final class Conversation implements AutoCloseable {
         return false;
       }
       endTask();
+      if (blocksEnded != session.blocksEnded()) {
+        // Another block may have begun already, and must not read on at the old one's epoch.
+        blocksEnded = session.blocksEnded();
+        extended.closePortals();
+      }
       if (endsWithReady()) {
         readyForQuery();
       }
@@ -174,7 +181,7 @@ final class Conversation implements AutoCloseable {
         skipping = false;
         task = new ImplicitCommit(session);
       }
-      case Message.QUERY -> query(session.parse(message.string(), List.of()));
+      case Message.QUERY -> query(message);
       case Message.PARSE -> task = extended.parse(message);
       case Message.DESCRIBE -> extended.describe(message);
       case Message.CLOSE -> extended.close(message);
@@ -188,7 +195,10 @@ final class Conversation implements AutoCloseable {
     }
   }
 
-  private void query(SqlText text) {
+  private void query(Message message) {
+    String sql = message.string();
+    message.end();
+    SqlText text = session.parse(sql, List.of());
     if (session.admit(text)) {
       task = new SimpleQuery(client, text);
     } else {

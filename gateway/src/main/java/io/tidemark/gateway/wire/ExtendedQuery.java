@@ -84,7 +84,10 @@ final class ExtendedQuery {
   }
 
   Task execute(Message message) {
-    return portal(message.string()).execute(message.int32());
+    Portal portal = portal(message.string());
+    int maxRows = message.int32();
+    message.end();
+    return portal.execute(maxRows);
   }
 
   void close(Message message) {

@@ -1,25 +1,25 @@
 package io.tidemark.runtime.system;
 
-import java.io.File;
-
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tidemark.runtime.Disk;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** A folder of the file system. */
 public final class SystemDisk implements Disk {
-private static final FileAttribute<?> OWNER_ONLY = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+  private static final FileAttribute<?> OWNER_ONLY =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
   private final Path folder;
 
@@ -95,7 +95,10 @@ private static final FileAttribute<?> OWNER_ONLY = PosixFilePermissions.asFileAt
     return folder.toString();
   }
 
-  /** As {@link Files#createDirectories}, but a power cut does not undo it. Only the owner may enter: the data holds rows, hashes and sources' passwords. */
+  /**
+   * As {@link Files#createDirectories}, but a power cut does not undo it. Only the owner may enter:
+   * the data holds rows, hashes and sources' passwords.
+   */
   public static void createDurably(Path folder) throws IOException {
     Path parent = folder.toAbsolutePath().getParent();
     if (parent == null) {

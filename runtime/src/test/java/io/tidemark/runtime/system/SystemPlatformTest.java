@@ -1,7 +1,5 @@
 package io.tidemark.runtime.system;
 
-import java.nio.file.attribute.PosixFilePermissions;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,15 +40,16 @@ class SystemPlatformTest {
   }
 
   @Test
-void onlyItsOwnerMayReadANodesData() throws IOException {
-try (var platform = open("ann", "blue")) {
-platform.disk().folder("secrets").replace("log", new byte[1]);
-}
-assertThat(Files.getPosixFilePermissions(folder.resolve("secrets"))).isEqualTo(PosixFilePermissions.fromString("rwx------"));
-}
+  void onlyItsOwnerMayReadANodesData() throws IOException {
+    try (var platform = open("ann", "blue")) {
+      platform.disk().folder("secrets").replace("log", new byte[1]);
+    }
+    assertThat(Files.getPosixFilePermissions(folder.resolve("secrets")))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+  }
 
-@Test
-void refusesTheFolderOfAnotherNodeClusterOrFormat() throws IOException {
+  @Test
+  void refusesTheFolderOfAnotherNodeClusterOrFormat() throws IOException {
     open("ann", "blue").close();
 
     assertThatThrownBy(() -> open("bob", "blue"))

@@ -31,10 +31,10 @@ final class GatewayOptions {
     if (certificate != null) {
       source.setSslMode("verify-full");
       source.setSslRootCert(certificate);
-} else if (!address.isLoopback()) {
-// The driver would otherwise give the password to whoever answers and asks for it.
-source.setChannelBinding("require");
-}
+    } else if (!address.isLoopback()) {
+      // The driver would otherwise give the password to whoever answers and asks for it.
+      source.setChannelBinding("require");
+    }
     return source;
   }
 }

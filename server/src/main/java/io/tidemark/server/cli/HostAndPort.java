@@ -1,7 +1,6 @@
 package io.tidemark.server.cli;
 
 import java.net.InetAddress;
-
 import java.net.InetSocketAddress;
 import java.net.URI;
 import picocli.CommandLine.ITypeConverter;
@@ -10,11 +9,11 @@ import picocli.CommandLine.TypeConversionException;
 /** An address as operators write it. A bare port means loopback. */
 record HostAndPort(String host, int port) {
   boolean isLoopback() {
-InetAddress address = resolve().getAddress();
-return address != null && address.isLoopbackAddress();
-}
+    InetAddress address = resolve().getAddress();
+    return address != null && address.isLoopbackAddress();
+  }
 
-InetSocketAddress resolve() {
+  InetSocketAddress resolve() {
     return new InetSocketAddress(host, port);
   }
 

@@ -23,7 +23,9 @@ public final class LocalSql {
             .formatted(
                 address.getHostString(),
                 address.getPort(),
-                address.getAddress().isLoopbackAddress() ? "sslmode=disable" : "channelBinding=require",
+                address.getAddress().isLoopbackAddress()
+                    ? "sslmode=disable"
+                    : "channelBinding=require",
                 timeout.toSeconds()),
         null,
         System.getenv("PGPASSWORD"));

@@ -32,7 +32,7 @@ final class SessionBinder {
 
   static Statement bind(SessionContext session) {
     return switch (session) {
-      case BeginContext begin -> new Statement.Begin(isReadOnly(begin.transactionModes()));
+      case BeginContext begin -> begin(begin.transactionModes());
       case CommitContext _ -> new Statement.Commit();
       case RollbackContext _ -> new Statement.Rollback();
       case SetModesContext set -> setModes(set.transactionModes(), "", true);
@@ -55,6 +55,12 @@ final class SessionBinder {
               release.getStart().getText().equals("close") ? "CLOSE CURSOR ALL" : "UNLISTEN");
       default -> throw Errors.unknownRule(session);
     };
+  }
+
+  private static Statement begin(@Nullable TransactionModesContext modes) {
+    boolean readOnly = isReadOnly(modes);
+    boolean stated = modes != null && access(modes).isPresent();
+    return new Statement.Begin(stated ? Boolean.valueOf(readOnly) : null);
   }
 
   /** No variable stands for TIME ZONE. */
