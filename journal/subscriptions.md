@@ -37,3 +37,10 @@ pins for itself, and says so in a row.
 **Checked** against queries at the stream's own pins while nodes are killed, and in the store against its model through
 evictions, restarts and transfers. In one further run, six subscribers resumed from their pins through three kills, three pauses
 of 8 s, a kill of all nodes and a replace. All 70 pinned results were right.
+
+## A resumed stream began one epoch early
+
+The fault checker saw it three times in two runs, once with no fault. A newcomer joined a shared feed as soon as that had
+reached the newcomer's own epoch. For `AFTER N` that epoch is the pin, so a confirmation that was already under way could admit
+it to an epoch older than one that another gateway had served. A newcomer now waits for a round that began after it came,
+as a query does. Our own tests had compared rows with their epochs, and those were right.

@@ -29,6 +29,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * A cluster whose epoch rises with each confirmation. The table {@code notes} stays empty, and
@@ -55,6 +56,10 @@ final class FakeCluster implements Cluster {
   volatile Duration staleness = Duration.ZERO;
   volatile Pressure pressure = Pressure.NONE;
   volatile boolean cutOff;
+
+  /** Gets the answer to the next confirmation, to deliver when it likes. */
+  final AtomicReference<CompletableFuture<Runnable>> interceptor = new AtomicReference<>();
+
   volatile boolean shardsSilent;
   volatile CompletableFuture<Void> changeOutcome = CompletableFuture.completedFuture(null);
 
@@ -70,7 +75,11 @@ final class FakeCluster implements Cluster {
           () -> callback.failed(new SqlException(SqlState.CANNOT_CONNECT_NOW, "cut off")));
     } else {
       Snapshot snapshot = new Epoch(epoch.incrementAndGet(), catalog);
-      executor.execute(() -> callback.confirmed(snapshot));
+      Runnable answer = () -> executor.execute(() -> callback.confirmed(snapshot));
+      CompletableFuture<Runnable> interested = interceptor.getAndSet(null);
+      if (interested == null || !interested.complete(answer)) {
+        answer.run();
+      }
     }
   }
 

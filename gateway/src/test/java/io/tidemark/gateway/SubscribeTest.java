@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class SubscribeTest extends GatewayFixture {
@@ -40,6 +41,29 @@ class SubscribeTest extends GatewayFixture {
     cluster.epoch.incrementAndGet();
     cluster.cutOff = false;
     assertThat(untilCommit(client)).singleElement().asString().contains("insert", "number 6");
+  }
+
+  @Test
+  void aResumedStreamStartsNoEarlierThanWhatWasServed() throws Exception {
+    try (WireClient other = connect()) {
+      String pin = other.value("SELECT pin_epoch()");
+      client.message('Q', "SUBSCRIBE numbers").send();
+      untilCommit(client);
+      CompletableFuture<Runnable> overtaken = new CompletableFuture<>();
+      cluster.interceptor.set(overtaken);
+      cluster.epoch.incrementAndGet();
+      overtaken.join();
+      cluster.epoch.addAndGet(1000);
+      long served = Long.parseLong(other.value("SELECT current_epoch()"));
+
+      other.message('Q', "SUBSCRIBE numbers AFTER " + pin).send();
+      other.next();
+      overtaken.join().run();
+
+      String first = other.next();
+      assertThat(first).contains("commit");
+      assertThat(Long.parseLong(first.replaceAll("\\D", ""))).isGreaterThanOrEqualTo(served);
+    }
   }
 
   @Test

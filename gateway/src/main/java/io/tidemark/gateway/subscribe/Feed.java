@@ -11,7 +11,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +42,14 @@ final class Feed {
   private final Subscriptions all;
   private final Request request;
   private final Vector[] parameters;
-  private final List<Joiner> joiners = new ArrayList<>(1);
+
+  /** Each with the last round that began before it came, whose epoch may be too old for it. */
+  private final Map<Joiner, Long> joiners = new LinkedHashMap<>();
+
   private final List<Mailbox> subscribers = new ArrayList<>(1);
   private Differences.@Nullable Position position;
   private Snapshot.@Nullable Hold hold;
+  private long round;
   private long keptBytes;
   private long advancedNanos = System.nanoTime();
   private long publishedNanos;
@@ -62,16 +68,20 @@ final class Feed {
         i -> TextFormat.parse(request.parameterTypes().get(i), request.parameters().get(i)));
   }
 
-  void add(Joiner joiner) {
-    joiners.add(joiner);
+  void add(Joiner joiner, long lastRound) {
+    joiners.put(joiner, lastRound);
   }
 
   boolean scans() {
     return position == null || position.query().planned().query().scans();
   }
 
-  /** Moves to an epoch, and completes on the subscriptions' thread whatever becomes of that. */
-  CompletableFuture<?> step(Snapshot epoch) {
+  /**
+   * Moves to the epoch that a round confirmed, and completes on the subscriptions' thread whatever
+   * becomes of that.
+   */
+  CompletableFuture<?> step(Snapshot epoch, long confirmingRound) {
+    round = confirmingRound;
     Differences.Position from = position;
     if (closed || (from != null && from.epoch().epoch() >= epoch.epoch())) {
       if (from != null) {
@@ -116,7 +126,7 @@ final class Feed {
       }
     }
     subscribers.removeIf(Mailbox::hasFailed);
-    joiners.removeIf(joiner -> joiner.mailbox().hasFailed());
+    joiners.keySet().removeIf(joiner -> joiner.mailbox().hasFailed());
     if (subscribers.isEmpty() && joiners.isEmpty()) {
       close(Subscription.ended());
     }
@@ -134,7 +144,7 @@ final class Feed {
   void close(SqlException cause) {
     closed = true;
     subscribers.forEach(subscriber -> subscriber.fail(cause));
-    joiners.forEach(joiner -> joiner.mailbox().fail(cause));
+    joiners.keySet().forEach(joiner -> joiner.mailbox().fail(cause));
     moveTo(null, null);
   }
 
@@ -203,9 +213,10 @@ final class Feed {
         at.result() == null
             ? null
             : Update.of(at.result(), at.epoch(), at.query().types(), all.usedBytes);
-    for (Iterator<Joiner> waiting = joiners.iterator(); waiting.hasNext(); ) {
+    for (Iterator<Joiner> waiting = joiners.keySet().iterator(); waiting.hasNext(); ) {
       Joiner joiner = waiting.next();
-      if (joiner.epoch().epoch() > at.epoch().epoch()) {
+      if (joiner.epoch().epoch() > at.epoch().epoch()
+          || joiners.getOrDefault(joiner, round) >= round) {
         continue;
       }
       waiting.remove();

@@ -57,6 +57,8 @@ public final class Subscriptions implements AutoCloseable {
   private boolean confirming;
   private boolean joined;
   private boolean ticking;
+  private long roundsBegun;
+  private long confirmedRound;
   private long ticks;
   private int scans;
 
@@ -90,7 +92,7 @@ public final class Subscriptions implements AutoCloseable {
           .compute(
               request,
               (_, feed) -> feed == null || feed.isClosed() ? new Feed(this, request) : feed)
-          .add(joiner);
+          .add(joiner, roundsBegun);
       joined = true;
       if (!ticking) {
         ticking = true;
@@ -158,6 +160,7 @@ public final class Subscriptions implements AutoCloseable {
         && (joined || confirmed == null || cluster.newest().epoch() > confirmed.epoch())) {
       joined = false;
       confirming = true;
+      roundsBegun++;
       cluster.confirm(thread, new Round());
     }
   }
@@ -167,7 +170,7 @@ public final class Subscriptions implements AutoCloseable {
       Feed feed = waitingToScan.remove();
       scans++;
       var _ =
-          feed.step(requireNonNull(confirmed))
+          feed.step(requireNonNull(confirmed), confirmedRound)
               .thenRunAsync(
                   () -> {
                     feed.busy = false;
@@ -183,6 +186,7 @@ public final class Subscriptions implements AutoCloseable {
     public void confirmed(Snapshot epoch) {
       confirming = false;
       confirmed = epoch;
+      confirmedRound = roundsBegun;
       for (Feed feed : feeds.values()) {
         if (feed.busy) {
           continue;
@@ -191,7 +195,7 @@ public final class Subscriptions implements AutoCloseable {
         if (feed.scans()) {
           waitingToScan.add(feed);
         } else {
-          var _ = feed.step(epoch).thenRun(() -> feed.busy = false);
+          var _ = feed.step(epoch, confirmedRound).thenRun(() -> feed.busy = false);
         }
       }
       startScans();
