@@ -19,6 +19,9 @@ final class Throttle {
   /** Once some are refused anyway, the others should be answered quickly. */
   private static final long LONG_ROUND_WHILE_REFUSING_NANOS = Duration.ofMillis(5).toNanos();
 
+  /** A loop that mostly waited for the CPU finds much work gathered, without being behind. */
+  private static final long LONG_ROUND_AFTER_WAITING_NANOS = Duration.ofMillis(30).toNanos();
+
   private static final long PATIENCE_NANOS = Duration.ofMillis(250).toNanos();
 
   /** How much longer it waits for a cause that will pass by itself. */
@@ -106,7 +109,7 @@ final class Throttle {
       cutBack(elapsedNanos, LEAST_SHARE_FOR_WORKERS, 1);
     } else if (creditNanos < 0) {
       cutBack(elapsedNanos, LEAST_SHARE, 1);
-    } else if (cpuNanos > (isRefusing() ? LONG_ROUND_WHILE_REFUSING_NANOS : LONG_ROUND_NANOS)) {
+    } else if (isLongRound(elapsedNanos, cpuNanos)) {
       boolean usualDemand = askedSinceCalm < SURGE * usualRate * nanosSinceCalm;
       cutBack(elapsedNanos, LEAST_SHARE_OF_QUEUE, unsettled || usualDemand ? PATIENCE_FACTOR : 1);
     } else {
@@ -126,6 +129,13 @@ final class Throttle {
             / (USUAL_RATE_MEMORY_NANOS + nanosSinceCalm);
     askedSinceCalm = 0;
     nanosSinceCalm = 0;
+  }
+
+  private boolean isLongRound(long elapsedNanos, long cpuNanos) {
+    if (2 * cpuNanos < elapsedNanos) {
+      return cpuNanos > LONG_ROUND_AFTER_WAITING_NANOS;
+    }
+    return cpuNanos > (isRefusing() ? LONG_ROUND_WHILE_REFUSING_NANOS : LONG_ROUND_NANOS);
   }
 
   private void cutBack(long elapsedNanos, double least, int patienceFactor) {

@@ -49,7 +49,14 @@ class ThrottleTest {
   @Test
   void waitingForTheCpuRefusesNothing() {
     ticks(100, 40, 3, Pressure.NONE);
+    ticks(100, 40, 12, Pressure.NONE);
     assertThat(admittedOfThousand()).isEqualTo(1000);
+  }
+
+  @Test
+  void aQueueIsShedEvenByALoopThatGetsLittleCpu() {
+    ticks(20, 200, 60, Pressure.NONE);
+    assertThat(admittedOfThousand()).isEqualTo(125);
   }
 
   @Test
