@@ -11,12 +11,12 @@ public record Origin(int shards, CommittedEpoch epoch, Catalog catalog) {
    * Returns this as a new cluster's state before its first generation. Unfinished builds are left
    * out, as the clients that asked for them are.
    */
-  public Origin restoredAs(long epochNumber) {
+  public Origin restored() {
     Catalog published = catalog.removing(catalog.builds().stream().map(Build::id).toList());
     return new Origin(
         shards,
         new CommittedEpoch(
-            new Stamp(Stamp.ORIGIN.generation(), epochNumber),
+            new Stamp(Stamp.ORIGIN.generation(), epoch.epoch()),
             epoch.timeMicros(),
             epoch.wallMillis(),
             published.version(),

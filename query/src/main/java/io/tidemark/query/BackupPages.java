@@ -4,8 +4,8 @@ import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.Loader;
 import io.tidemark.storage.ShardReader;
-import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
@@ -42,7 +42,7 @@ public final class BackupPages {
   }
 
   /** Puts a page's rows into a shard. */
-  public static void load(byte[] page, ShardWriter shard) {
+  public static void load(byte[] page, Loader.Sink shard) {
     WireReader in = new WireReader(page);
     var _ = in.readOptionalBytes();
     TableId table = readTable(in);
@@ -50,9 +50,7 @@ public final class BackupPages {
     BytesVector values = new BytesVector();
     in.readVector(keys);
     in.readVector(values);
-    if (keys.size > 0) {
-      shard.put(table, keys, values);
-    }
+    shard.add(table, keys, values);
   }
 
   public static byte[] serve(WireReader request, ShardReader shard) {

@@ -56,7 +56,7 @@ final class Rows {
     return IntStream.range(0, count).mapToObj(i -> "item " + i).toList();
   }
 
-  private static BytesVector vector(List<String> texts) {
+  static BytesVector vector(List<String> texts) {
     BytesVector vector = new BytesVector();
     texts.forEach(vector::add);
     return vector;

@@ -2,19 +2,19 @@ package io.tidemark.server.backup;
 
 import io.tidemark.protocol.Origin;
 import io.tidemark.query.BackupPages;
-import io.tidemark.storage.Retention;
-import io.tidemark.storage.Shard;
-import io.tidemark.storage.Store;
-import io.tidemark.types.Stamp;
-import java.util.ArrayList;
-import java.util.List;
+import io.tidemark.storage.Loader;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 
 /**
  * Loads a backup into the empty folders of a new cluster. Each shard goes to one worker, and the
  * cluster makes the other copies before it commits anything.
  */
 public final class Restore {
-  private static final int PAGES_PER_SYNC = 32;
+  private static final int MAX_THREADS = 8;
 
   private final BackupFolder folder;
   private final BackupFolder.Manifest manifest;
@@ -23,11 +23,7 @@ public final class Restore {
   public Restore(BackupFolder folder) {
     this.folder = folder;
     manifest = folder.manifest();
-    // Each page is loaded as an epoch of its own, so that the store can evict it. Those come first.
-    origin =
-        manifest
-            .origin()
-            .restoredAs(Math.max(manifest.origin().epoch().epoch(), manifest.pages() + 1));
+    origin = manifest.origin().restored();
   }
 
   public Origin origin() {
@@ -35,26 +31,27 @@ public final class Restore {
   }
 
   /** Loads one of several workers' equal shares of the shards. They count from 0. */
-  public void load(Store store, int share, int shares) {
-    List<Shard> loaded = new ArrayList<>();
-    long[] pages = {0};
-    for (int number = share; number < origin.shards(); number += shares) {
-      Shard shard = store.create(number);
-      loaded.add(shard);
-      folder.readShard(
-          manifest.id(),
-          number,
-          page -> {
-            BackupPages.load(page, shard.writer());
-            Stamp stamp = new Stamp(Stamp.ORIGIN.generation(), ++pages[0]);
-            shard.seal(stamp);
-            store.retain(new Retention(stamp, stamp.epoch(), new long[0], _ -> false));
-            if (pages[0] % PAGES_PER_SYNC == 0) {
-              store.sync().join();
-            }
-          });
+  public void load(Loader loader, int share, int shares) {
+    int count = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
+    try (ExecutorService threads = Executors.newFixedThreadPool(count)) {
+      CompletableFuture.allOf(
+              IntStream.iterate(share, shard -> shard < origin.shards(), shard -> shard + shares)
+                  .mapToObj(shard -> CompletableFuture.runAsync(() -> load(loader, shard), threads))
+                  .toArray(CompletableFuture<?>[]::new))
+          .join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof RuntimeException cause) {
+        throw cause;
+      }
+      throw e;
     }
-    loaded.forEach(shard -> shard.seal(origin.epoch().stamp()));
-    store.sync().join();
+    loader.finish();
+  }
+
+  private void load(Loader loader, int shard) {
+    loader.load(
+        shard,
+        origin.epoch().stamp(),
+        rows -> folder.readShard(manifest.id(), shard, page -> BackupPages.load(page, rows)));
   }
 }

@@ -10,8 +10,7 @@ import io.tidemark.protocol.Role;
 import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.server.backup.Restore;
 import io.tidemark.server.http.HttpPort;
-import io.tidemark.storage.Store;
-import io.tidemark.storage.Stores;
+import io.tidemark.storage.Loader;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -55,9 +54,7 @@ public final class Node implements AutoCloseable {
         OriginFile.write(platform.disk(), backup.origin());
       }
       if (config.roles().contains(Role.WORKER)) {
-        try (Store store = Stores.open(platform, config.memoryBytes() / 4)) {
-          backup.load(store, share, shares);
-        }
+        backup.load(new Loader(platform.disk()), share, shares);
       }
     }
   }

@@ -63,7 +63,7 @@ final class NodeStore implements Store {
     logLoop = opener.loop("store-log");
     bulkLoop = opener.bulkLoop("store-compactor");
     budget = new Budget(limits.memoryBytes());
-    files = new NodeFiles(platform.disk().folder("shards"), logLoop, budget);
+    files = new NodeFiles(platform.disk().folder(StoreOpener.FOLDER), logLoop, budget);
     lostFiles = new LostFiles(files.folder);
     firstLogPosition = files.log.end();
     checkpointer = new Checkpointer(files);

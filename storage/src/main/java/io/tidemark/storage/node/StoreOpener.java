@@ -12,6 +12,8 @@ import java.util.function.Supplier;
 
 /** Opens a node's store again and again, on the same loops, since a loop never ends. */
 public final class StoreOpener implements Supplier<Store> {
+  public static final String FOLDER = "shards";
+
   final Platform platform;
   final Limits limits;
   private final Map<String, Loop> loops = new ConcurrentHashMap<>();

@@ -20,6 +20,7 @@ public final class SegmentWriter {
   private final Directory directory;
   private final Output out = new Output();
   private long written;
+  private long tableStart;
   private int blockStart;
   private int recordsStart;
 
@@ -36,25 +37,36 @@ public final class SegmentWriter {
    *     written only between its calls, so it may hold a lock.
    */
   public void write(TableId table, long liveBytes, Predicate<RecordWriter> page) {
-    long start = position();
-    RecordWriter records =
-        new RecordWriter(out, directory.after(), directory.stamps(), this::cutIfFull);
-    beginBlock();
+    RecordWriter records = beginTable();
     while (page.test(records)) {
-      if (out.size() >= WRITE_BYTES) {
-        endBlock();
-        written += out.size();
-        out.drainTo(file);
-        beginBlock();
-      }
+      writeIfFull();
     }
+    endTable(table, records, liveBytes);
+  }
+
+  RecordWriter beginTable() {
+    tableStart = position();
+    beginBlock();
+    return new RecordWriter(out, directory.after(), directory.stamps(), this::cutIfFull);
+  }
+
+  void writeIfFull() {
+    if (out.size() >= WRITE_BYTES) {
+      endBlock();
+      written += out.size();
+      out.drainTo(file);
+      beginBlock();
+    }
+  }
+
+  void endTable(TableId table, RecordWriter records, long liveBytes) {
     endBlock();
     directory
         .parts()
         .put(
             table,
             new Directory.Part(
-                start,
+                tableStart,
                 position(),
                 records.keys,
                 records.dataBytes,
