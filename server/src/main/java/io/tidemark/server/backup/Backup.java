@@ -75,7 +75,7 @@ public final class Backup {
     } catch (ExecutionException e) {
       throw new CommandFailure("the backup is incomplete: " + e.getCause());
     }
-    folder.writeManifest(new BackupFolder.Manifest(id, pages.get(), origin));
+    folder.writeManifest(new BackupFolder.Manifest(id, origin));
   }
 
   private int copyShards(long epoch, int shards) throws IOException, SQLException {

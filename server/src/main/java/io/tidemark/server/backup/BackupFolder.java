@@ -38,7 +38,7 @@ public record BackupFolder(Path path) {
    *
    * @param id is in every shard's file, so that two backups' files cannot be mixed
    */
-  record Manifest(long id, long pages, Origin origin) {}
+  record Manifest(long id, Origin origin) {}
 
   /** Writes the blocks of one file. */
   interface Blocks<E extends Exception> {
