@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.text.Utf8;
 import java.nio.charset.StandardCharsets;
 
 /** The fields of one message from a client. It is valid until more input arrives. */
@@ -61,10 +62,8 @@ record Message(ByteBuf body) {
     int start = body.readerIndex();
     String text = body.toString(start, length, StandardCharsets.UTF_8);
     // Decoding puts this character in place of what it cannot read.
-    if (text.indexOf('\ufffd') >= 0
-        && !ByteBufUtil.isText(body, start, length, StandardCharsets.UTF_8)) {
-      throw new SqlException(
-          SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
+    if (text.indexOf('\ufffd') >= 0) {
+      Utf8.check(ByteBufUtil.getBytes(body, start, length), 0, length);
     }
     body.skipBytes(length + 1);
     return text;

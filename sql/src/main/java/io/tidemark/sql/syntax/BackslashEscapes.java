@@ -2,9 +2,8 @@ package io.tidemark.sql.syntax;
 
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.text.Utf8;
 import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,7 +36,8 @@ final class BackslashEscapes {
       }
     }
     bytes.writeBytes(body.substring(copied).getBytes(StandardCharsets.UTF_8));
-    return validText(bytes.toByteArray());
+    Utf8.check(bytes.toByteArray(), 0, bytes.size());
+    return bytes.toString(StandardCharsets.UTF_8);
   }
 
   private static String character(Matcher escape) {
@@ -66,23 +66,5 @@ final class BackslashEscapes {
           throw new SqlException(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid Unicode escape");
       default -> escape.group("other");
     };
-  }
-
-  private static String validText(byte[] bytes) {
-    String text;
-    try {
-      text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-    } catch (CharacterCodingException e) {
-      throw invalidBytes();
-    }
-    if (text.indexOf('\0') >= 0) {
-      throw invalidBytes();
-    }
-    return text;
-  }
-
-  private static SqlException invalidBytes() {
-    return new SqlException(
-        SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
   }
 }
