@@ -32,10 +32,10 @@ import io.tidemark.worker.epochs.Rehearsal;
 import io.tidemark.worker.sources.Intake;
 import io.tidemark.worker.status.StatusReports;
 import io.tidemark.worker.status.Uplink;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -47,21 +47,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The worker role: keeps the store open, and moves from generation to generation as the commit log
- * says. Its state belongs to its control loop.
+ * The worker role: moves from generation to generation as the commit log says. Its state belongs to
+ * its control loop.
  */
 public final class Worker {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
   private static final Duration TICK = Duration.ofMillis(100);
-  private static final Duration REOPEN_AFTER = Duration.ofSeconds(3);
-
   private static final Duration RETRY_DATAFLOW_AFTER = Duration.ofSeconds(1);
 
   private final Platform platform;
   private final Network network;
-
   private final Connectors connectors;
-  private final Supplier<Store> storeOpener;
+  private final StoreKeeper keeper;
   private final Loop control;
   private final Loop copyLoop;
   private final List<Lane> lanes;
@@ -72,12 +69,10 @@ public final class Worker {
   private final RandomGenerator random;
   private final RandomGenerator copyRandom;
 
-  private volatile @Nullable Store store;
   private volatile ToWorker.@Nullable Committed committed;
   private volatile @Nullable Generation generation;
   private Placement placement = Placement.NONE;
   private List<ToCoordinator.Holding> durable = List.of();
-  private @Nullable String fault;
   private long incarnation;
 
   private boolean rehearsing;
@@ -99,11 +94,12 @@ public final class Worker {
   private Worker(Platform platform, Settings settings, Connectors connectors) {
     this.platform = platform;
     this.network = platform.network();
-
     this.connectors = connectors;
-    storeOpener = Stores.opener(platform, settings.storeBytes());
     control = platform.newLoop("worker");
     copyLoop = platform.newBulkLoop("copy");
+    keeper =
+        new StoreKeeper(
+            Stores.opener(platform, settings.storeBytes()), control, copyLoop, this::serve);
     utilisation = new Utilisation(platform.clock());
     uplink = new Uplink(platform, control, () -> settings.roster().get().coordinators());
     reports =
@@ -123,10 +119,10 @@ public final class Worker {
   public static Worker start(Platform platform, Settings settings, Connectors connectors) {
     Worker worker = new Worker(platform, settings, connectors);
     worker.listen();
-    worker.openStore();
+    worker.keeper.open();
     platform.offerProbe(worker.control, worker::obstacle);
     worker.control.repeat(TICK, worker::tick);
-    worker.reports.start(worker.copyLoop, () -> worker.store);
+    worker.reports.start(worker.copyLoop, worker.keeper::store);
     return worker;
   }
 
@@ -140,7 +136,7 @@ public final class Worker {
   }
 
   @Nullable ShardReader snapshot(int shard, Stamp stamp) {
-    Store open = store;
+    Store open = keeper.store();
     Shard copy = open == null ? null : open.shard(shard);
     return copy == null ? null : copy.snapshot(stamp);
   }
@@ -157,8 +153,8 @@ public final class Worker {
   }
 
   private String obstacle() {
-    if (store == null) {
-      return fault == null ? "the worker is loading its copies" : fault;
+    if (keeper.store() == null) {
+      return Objects.requireNonNullElse(keeper.fault(), "the worker is loading its copies");
     }
     if (committed == null) {
       return "the worker has not heard of a commit";
@@ -225,7 +221,6 @@ public final class Worker {
         uplink.bypassRelay();
         reports.changed();
       }
-
       case ToWorker.Assign(var changes) -> place(PlacementChange.apply(placement, changes));
       case ToWorker.Rehearse(EpochPlan plan) -> rehearse(plan);
       case ToWorker.Barrier barrier -> {
@@ -249,7 +244,7 @@ public final class Worker {
   }
 
   private void place(Placement next) {
-    Store open = store;
+    Store open = keeper.store();
     if (open == null || next.version() <= placement.version()) {
       return;
     }
@@ -297,7 +292,7 @@ public final class Worker {
     ToWorker.Committed last = committed;
     if (last == null || notice.stamp().epoch() >= last.stamp().epoch()) {
       committed = notice;
-      Store open = store;
+      Store open = keeper.store();
       if (open != null) {
         open.retain(
             new Retention(
@@ -323,7 +318,7 @@ public final class Worker {
   }
 
   private StatusReports.@Nullable Standing standing() {
-    if (store == null && fault == null) {
+    if (keeper.store() == null && keeper.fault() == null) {
       return null;
     }
     Generation current = generation;
@@ -334,8 +329,8 @@ public final class Worker {
     return new StatusReports.Standing(
         network.self(),
         incarnation,
-        store,
-        fault,
+        keeper.store(),
+        keeper.fault(),
         !warm,
         placement,
         durable,
@@ -352,59 +347,23 @@ public final class Worker {
     incarnation = random.nextLong();
   }
 
-  /** Loading takes long, so it runs beside the control loop. */
-  private void openStore() {
-    copyLoop.execute(() -> {
-      try {
-        Store opened = storeOpener.get();
-        control.execute(() -> serve(opened));
-      } catch (StorageFailure | UncheckedIOException e) {
-        control.execute(() -> {
-          noteFault(e);
-          control.schedule(REOPEN_AFTER, this::openStore);
-        });
-      }
-    });
-  }
-
   private void serve(Store opened) {
     renewIncarnation();
-    fault = null;
     placement = Placement.NONE;
     durable =
         Copies.holdings(
             opened.shards().stream().boxed().toList(),
             shard -> requireNonNull(opened.shard(shard)).head());
-    store = opened;
-    LOG.info("The worker is in service with {} copies of shards", opened.shards().cardinality());
     reports.changed();
   }
 
-  /**
-   * Takes the worker out of service. Reopening keeps what is intact, and other copies repair the
-   * rest.
-   */
   private void fail(StorageFailure failure) {
-    Store failed = store;
-    if (failed == null) {
-      return;
-    }
-    store = null;
-    durable = List.of();
-    noteFault(failure);
-    leaveGeneration(() ->
-        copyLoop.execute(() -> {
-          failed.close();
-          control.schedule(REOPEN_AFTER, this::openStore);
-        }));
-    reports.changed();
-  }
-
-  private void noteFault(RuntimeException cause) {
-    String message = String.valueOf(cause.getMessage());
-    if (!message.equals(fault)) {
-      LOG.error("The worker is out of service and will keep trying its disk: {}", message, cause);
-    }
-    fault = message;
+    keeper.fail(
+        failure,
+        closeStore -> {
+          durable = List.of();
+          leaveGeneration(closeStore);
+          reports.changed();
+        });
   }
 }
