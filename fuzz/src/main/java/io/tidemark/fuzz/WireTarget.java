@@ -16,7 +16,7 @@ import io.tidemark.gateway.session.Rounds;
 import io.tidemark.gateway.session.Services;
 import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.gateway.wire.Connection;
-import io.tidemark.gateway.wire.Registry;
+import io.tidemark.gateway.wire.OpenSessions;
 import io.tidemark.plan.Password;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -101,7 +101,7 @@ final class WireTarget {
     Capacity capacity = new Capacity(MEMORY_BYTES, 2);
     channel
         .pipeline()
-        .addLast(new Connection(channel, services(channel, capacity), new Registry(), security))
+        .addLast(new Connection(channel, services(channel, capacity), new OpenSessions(), security))
         .fireChannelActive();
     channel.writeInbound(sent);
     boolean idle = false;

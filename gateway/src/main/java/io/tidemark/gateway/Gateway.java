@@ -29,7 +29,7 @@ import io.tidemark.gateway.session.Rounds;
 import io.tidemark.gateway.session.Services;
 import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.gateway.wire.Connection;
-import io.tidemark.gateway.wire.Registry;
+import io.tidemark.gateway.wire.OpenSessions;
 import io.tidemark.plan.Relation;
 import io.tidemark.runtime.Linux;
 import java.io.IOException;
@@ -66,7 +66,7 @@ public final class Gateway implements AutoCloseable {
   private final ExecutorService background;
   private final Subscriptions subscriptions;
   private final ChannelFuture listening;
-  private final Registry registry = new Registry();
+  private final OpenSessions sessions = new OpenSessions();
 
   private Gateway(
       Cluster cluster,
@@ -137,7 +137,7 @@ public final class Gateway implements AutoCloseable {
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(
                     LEAST_READ_BYTES, LEAST_READ_BYTES, MOST_READ_BYTES))
-            .childHandler(new Acceptor(services, registry, security))
+            .childHandler(new Acceptor(services, sessions, security))
             .bind(address)
             .awaitUninterruptibly();
   }
@@ -177,11 +177,11 @@ public final class Gateway implements AutoCloseable {
     long start = System.nanoTime();
     // All at once, their clients' new logins would hold up the other gateways' queries.
     long steps = Math.max(1, patience.dividedBy(RETIRING_STEP) / 2);
-    long perStep = Math.max(LEAST_RETIRED_PER_STEP, Math.ceilDiv(registry.size(), steps));
+    long perStep = Math.max(LEAST_RETIRED_PER_STEP, Math.ceilDiv(sessions.size(), steps));
     do {
-      registry.retire(perStep);
+      sessions.retire(perStep);
       Thread.sleep(RETIRING_STEP);
-    } while (registry.size() > 0 && System.nanoTime() - start < patience.toNanos());
+    } while (sessions.size() > 0 && System.nanoTime() - start < patience.toNanos());
   }
 
   /** Closes all connections, which rolls back their transactions. */
@@ -195,19 +195,19 @@ public final class Gateway implements AutoCloseable {
   private static final class Acceptor extends ChannelInitializer<Channel> {
     private final Map<Executor, Services> servicesByLoop;
     private final @Nullable Security security;
-    private final Registry registry;
+    private final OpenSessions sessions;
 
     Acceptor(
-        Map<Executor, Services> servicesByLoop, Registry registry, @Nullable Security security) {
+        Map<Executor, Services> servicesByLoop, OpenSessions sessions, @Nullable Security security) {
       this.security = security;
       this.servicesByLoop = servicesByLoop;
-      this.registry = registry;
+      this.sessions = sessions;
     }
 
     @Override
     protected void initChannel(Channel channel) {
       Services services = requireNonNull(servicesByLoop.get(channel.eventLoop()));
-      channel.pipeline().addLast(new Connection(channel, services, registry, security));
+      channel.pipeline().addLast(new Connection(channel, services, sessions, security));
     }
   }
 }

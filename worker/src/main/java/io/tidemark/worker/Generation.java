@@ -72,7 +72,7 @@ final class Generation {
                   lane.intake().clear();
                 }
                 tenure()
-                    .report(() -> {
+                    .onControlLoop(() -> {
                       if (--lanesLeft[0] == 0) {
                         tenure().afterSync(context.store(), () -> start(member, onBaseMissing));
                       }

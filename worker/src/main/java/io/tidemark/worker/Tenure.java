@@ -62,7 +62,7 @@ public final class Tenure {
   }
 
   /** Runs a task on the worker's control loop. */
-  public void report(Runnable task) {
+  public void onControlLoop(Runnable task) {
     run(control, task);
   }
 
@@ -72,7 +72,7 @@ public final class Tenure {
         utilisation
             .measure(store.sync())
             .whenComplete((_, failure) ->
-                report(() -> {
+                onControlLoop(() -> {
                   if (failure != null) {
                     Throwable cause =
                         failure instanceof CompletionException

@@ -266,7 +266,7 @@ public final class Worker {
     Generation entering =
         new Generation(context, next, requests, new Transfers(context, copyLoop, copyRandom));
     leaveGeneration(
-        () -> entering.tenure().report(() -> entering.enter(incarnation, this::renewIncarnation)));
+        () -> entering.tenure().onControlLoop(() -> entering.enter(incarnation, this::renewIncarnation)));
     generation = entering;
   }
 

@@ -41,7 +41,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final Capacity.Account memory;
   private final Services services;
-  private final Registry registry;
+  private final OpenSessions sessions;
   private final Inbox in = new Inbox();
   private final Outbox out;
   private final Waiter waiter;
@@ -57,10 +57,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private long outputBytes;
 
   public Connection(
-      Channel channel, Services services, Registry registry, @Nullable Security security) {
+      Channel channel, Services services, OpenSessions sessions, @Nullable Security security) {
     this.channel = channel;
     this.services = services;
-    this.registry = registry;
+    this.sessions = sessions;
     out = new Outbox(channel, services.rounds());
     memory = services.capacity().newAccount();
     waiter = new Waiter(channel.eventLoop(), services.rounds(), this::drive);
@@ -101,7 +101,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     closing = true;
     cancelStartupTimeout();
     if (conversation != null) {
-      registry.remove(cancelKey);
+      sessions.remove(cancelKey);
       conversation.close();
     }
     in.release();
@@ -202,7 +202,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       case Startup.Cancel(long key) -> {
         closing = true;
         // Clients wait for this socket to close, so that the cancel cannot hit a later statement.
-        registry.cancel(key, channel::close);
+        sessions.cancel(key, channel::close);
       }
       case Startup.Connect connect -> connect(connect);
       case null, default -> {}
@@ -213,7 +213,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     cancelStartupTimeout();
     login = null;
     chargeMemory();
-    cancelKey = registry.add(this);
+    cancelKey = sessions.add(this);
     Session session = new Session(services, waiter, request.user(), request.settings());
     conversation = new Conversation(new Client(session, in, out), channel.eventLoop());
     out.authenticated();

@@ -244,7 +244,7 @@ public final class Copies {
                   deltas.forEach(delta -> context.shard(delta.shard()).apply(delta));
                   context
                       .tenure()
-                      .report(() -> {
+                      .onControlLoop(() -> {
                         deltas.forEach(delta -> copy(delta.shard()).applied = delta.stamp());
                         syncIfEpochIsWhole();
                       });

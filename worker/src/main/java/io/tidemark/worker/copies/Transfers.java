@@ -184,7 +184,7 @@ public final class Transfers {
         incoming.intake.close();
       }
       Stamp head = incoming.shard.head();
-      context.tenure().report(() -> incoming.whenDone.accept(head));
+      context.tenure().onControlLoop(() -> incoming.whenDone.accept(head));
     }
   }
 

@@ -202,10 +202,10 @@ public final class EpochPipeline {
       tenure.run(
           context.lanes().get(lane).loop(),
           tenure.contained(() -> {
-            StageRun.Share share = run.work(lane);
-            tenure.report(() -> {
-              onSealed.accept(share.deltas());
-              finishLane(epoch, share.output());
+            StageRun.LaneResult made = run.work(lane);
+            tenure.onControlLoop(() -> {
+              onSealed.accept(made.deltas());
+              finishLane(epoch, made.output());
             });
           }));
     }

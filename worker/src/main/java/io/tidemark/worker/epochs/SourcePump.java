@@ -76,7 +76,7 @@ final class SourcePump {
         Dataflow.Output output = closing.program.forSources(share.lane()).flush();
         List<EpochResult.Reading> readings = lane.intake().readings();
         int read = events;
-        context.tenure().report(() -> listener.reachedBarrier(closing, output, readings, read));
+        context.tenure().onControlLoop(() -> listener.reachedBarrier(closing, output, readings, read));
       }
       open = next;
       events = 0;
@@ -127,7 +127,7 @@ final class SourcePump {
     if (dataflow.pendingBytes() > FLUSH_BYTES) {
       flushedBytes += dataflow.pendingBytes();
       Dataflow.Output output = dataflow.flush();
-      context.tenure().report(() -> listener.produced(epoch, output));
+      context.tenure().onControlLoop(() -> listener.produced(epoch, output));
     }
     if (context.clock().nanos() - refreshedNanos > BACKLOG_REFRESH_NANOS) {
       refreshedNanos = context.clock().nanos();

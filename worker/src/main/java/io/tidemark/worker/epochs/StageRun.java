@@ -31,7 +31,7 @@ final class StageRun {
   private final ConcurrentNavigableMap<Integer, Dataflow> running = new ConcurrentSkipListMap<>();
 
   /** What one lane made. */
-  record Share(Dataflow.Output output, List<Delta> deltas) {}
+  record LaneResult(Dataflow.Output output, List<Delta> deltas) {}
 
   StageRun(
       WorkerContext context,
@@ -59,7 +59,7 @@ final class StageRun {
   }
 
   /** Works on a lane until no shard is left. */
-  Share work(int lane) {
+  LaneResult work(int lane) {
     Dataflow dataflow = epoch.program.forStages(lane);
     List<Delta> deltas = new ArrayList<>();
     for (int i = next.getAndIncrement();
@@ -85,6 +85,6 @@ final class StageRun {
       }
       running.remove(i);
     }
-    return new Share(dataflow.flush(), deltas);
+    return new LaneResult(dataflow.flush(), deltas);
   }
 }

@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A gateway's sessions, by the secret keys with which their clients can cancel statements. */
-public final class Registry {
+public final class OpenSessions {
   private static final int MAX_SESSIONS = 50_000;
 
   private final Map<Long, Connection> byKey = new ConcurrentHashMap<>();
