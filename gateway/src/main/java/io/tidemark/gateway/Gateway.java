@@ -198,7 +198,9 @@ public final class Gateway implements AutoCloseable {
     private final OpenSessions sessions;
 
     Acceptor(
-        Map<Executor, Services> servicesByLoop, OpenSessions sessions, @Nullable Security security) {
+        Map<Executor, Services> servicesByLoop,
+        OpenSessions sessions,
+        @Nullable Security security) {
       this.security = security;
       this.servicesByLoop = servicesByLoop;
       this.sessions = sessions;

@@ -265,8 +265,8 @@ public final class Worker {
             reports::changed);
     Generation entering =
         new Generation(context, next, requests, new Transfers(context, copyLoop, copyRandom));
-    leaveGeneration(
-        () -> entering.tenure().onControlLoop(() -> entering.enter(incarnation, this::renewIncarnation)));
+    leaveGeneration(() ->
+        entering.tenure().onControlLoop(() -> entering.enter(incarnation, this::renewIncarnation)));
     generation = entering;
   }
 

@@ -81,7 +81,7 @@ public final class CopyReader {
       if (!breaksLine) {
         append(b);
       } else if (b == '\r' || !afterCarriageReturn) {
-        endLine();
+        endLine(true);
       }
       afterCarriageReturn = breaksLine && b == '\r';
     }
@@ -93,7 +93,7 @@ public final class CopyReader {
       throw badLine(SqlState.BAD_COPY_FILE_FORMAT, "unterminated CSV quoted field", linesRead + 1);
     }
     if (length > 0) {
-      endLine();
+      endLine(!options.csv());
     }
     flush();
   }
@@ -134,7 +134,8 @@ public final class CopyReader {
     }
   }
 
-  private void endLine() {
+  /** In CSV, only a line that has its line break can be the end marker. */
+  private void endLine(boolean mayBeMarker) {
     linesRead++;
     if (sawEndMarker && length > 0) {
       // PostgreSQL drops the rest in silence.
@@ -143,7 +144,7 @@ public final class CopyReader {
           "data follows the end marker \\.; quote or escape it if it is a value",
           linesRead);
     }
-    sawEndMarker |= isEndMarker(line, 0, length);
+    sawEndMarker |= mayBeMarker && isEndMarker(line, 0, length);
     if (!sawEndMarker) {
       try {
         readLine(splitter.split(line, length));

@@ -76,7 +76,9 @@ final class SourcePump {
         Dataflow.Output output = closing.program.forSources(share.lane()).flush();
         List<EpochResult.Reading> readings = lane.intake().readings();
         int read = events;
-        context.tenure().onControlLoop(() -> listener.reachedBarrier(closing, output, readings, read));
+        context
+            .tenure()
+            .onControlLoop(() -> listener.reachedBarrier(closing, output, readings, read));
       }
       open = next;
       events = 0;
