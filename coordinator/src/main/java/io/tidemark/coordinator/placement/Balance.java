@@ -36,6 +36,9 @@ final class Balance {
   /** Below this load, a node that warms up can take more. */
   private static final double ROOMY = 0.6;
 
+  /** A node that would stay below this load with a full share need not be spared any of it. */
+  private static final double LIGHT = 0.5;
+
   /** Below this load, even cold code keeps up. */
   private static final double COLD_KEEPS_UP = 0.08;
 
@@ -188,7 +191,8 @@ final class Balance {
    */
   static int levelWeight(int weight, double busy, double othersBusy) {
     double level = weight * Math.max(othersBusy, IDLE) / Math.max(busy, 0.01);
-    if (level >= NEARLY_FULL_WEIGHT) {
+    boolean lightAtFull = weight >= SHEDS_COPIES && busy * Member.FULL_WEIGHT / weight < LIGHT;
+    if (level >= NEARLY_FULL_WEIGHT || lightAtFull) {
       return Member.FULL_WEIGHT;
     }
     return level >= 1.5 * weight ? (int) level : weight;

@@ -100,6 +100,12 @@ class BalanceTest {
   }
 
   @Test
+  void aBacklogsWeightsLapseOnceAFullShareIsLight() {
+    assertThat(Balance.levelWeight(74, 0.23, 0.23)).isEqualTo(100);
+    assertThat(Balance.levelWeight(74, 0.5, 0.5)).isEqualTo(74);
+  }
+
+  @Test
   void anIdleClusterSharesEqually() {
     assertThat(Balance.levelWeight(10, 0, 0)).isEqualTo(100);
   }
