@@ -33,8 +33,14 @@ final class NexmarkRun {
   }
 
   /** Prints a line for each view. */
-  void measure(List<Table> tables, List<Definition> views)
+  void measure(List<Table> allTables, List<Definition> views)
       throws IOException, SQLException, InterruptedException, ExecutionException {
+    List<String> read =
+        sources.stream()
+            .filter(source -> views.stream().anyMatch(view -> view.reads(source)))
+            .map(Definition::name)
+            .toList();
+    List<Table> tables = allTables.stream().filter(table -> read.contains(table.name())).toList();
     Backlog backlog = Backlog.write(testbed.brokers(), tables);
     try (PostgresServer postgres = PostgresServer.start()) {
       Oracle oracle = new Oracle(postgres);
