@@ -66,6 +66,7 @@ final class Balance {
   private final Map<Integer, Integer> hotShards = new HashMap<>();
   private final Loads loads = new Loads();
   private final Levelling levelling = new Levelling();
+  private final SlowDisks slowDisks;
   private boolean backlog;
 
   /** Since when each node that warms up has been a member with its present weight. */
@@ -77,6 +78,7 @@ final class Balance {
   Balance(Clock clock, Workers workers, Placement placement) {
     this.clock = clock;
     this.workers = workers;
+    slowDisks = new SlowDisks(clock, workers);
     placement
         .members()
         .forEach(member ->
@@ -106,41 +108,33 @@ final class Balance {
     return weight < SHEDS_COPIES / 2 ? LEAST_WEIGHT : FEWER_COPIES_WEIGHT;
   }
 
-  boolean isDiskBound(NodeId node) {
-    ToCoordinator.Strain strain = workers.status(node).strain();
-    return strain.syncing() > strain.busy();
-  }
-
   /** Returns what leading a shard costs, in ordinary shards. */
   int cost(int shard) {
     return hotShards.getOrDefault(shard, 1);
   }
 
   /**
-   * Lowers the weights of the nodes that hold the others up, and returns the worst of them.
+   * Lowers the weights of the members that hold the others up, and returns the worst of them.
    *
    * @param generationNanos how long the generation has run, and so how settled the figures are
    * @param trailing whether live events wait; if not, a busy node only spends spare time on a build
    */
   Optional<NodeId> relieve(Placement placement, long generationNanos, boolean trailing) {
     Map<NodeId, Double> sample = new LinkedHashMap<>();
-    Set<NodeId> members = Set.copyOf(placement.memberNodes());
-    // A relieved node that leads nothing may still be too slow for its copies.
-    workers.up().stream()
-        .filter(node -> members.contains(node) || copyWeight(node) < Member.FULL_WEIGHT)
+    placement.memberNodes().stream()
+        .filter(node -> workers.isUp(node) && !slowDisks.isSlow(node))
         .forEach(node -> sample.put(node, busy(node)));
     loads.observe(sample, generationNanos);
     backlog = trailing;
     sample.keySet().removeIf(this::isWarming);
     List<NodeId> strained =
         sample.keySet().stream()
-            .filter(node -> weight(node) > LEAST_WEIGHT && (trailing || !members.contains(node)))
+            .filter(node -> weight(node) > LEAST_WEIGHT)
             .filter(
                 node -> loads.of(node) > SATURATED && loads.beside(node) < HELD_UP * loads.of(node))
             .toList();
-    sample.keySet().retainAll(members);
     levelling.observe(sample, generationNanos, trailing);
-    if (strained.isEmpty() || generationNanos < RELIEVE_AFTER_NANOS) {
+    if (strained.isEmpty() || !trailing || generationNanos < RELIEVE_AFTER_NANOS) {
       return Optional.empty();
     }
     strained.forEach(
@@ -148,6 +142,17 @@ final class Balance {
     hotShards.clear();
     hotShards.putAll(reportedHot(placement));
     return strained.stream().max(Comparator.comparingDouble(loads::of));
+  }
+
+  /** Takes nearly all work from a member whose disk keeps live events waiting, and returns it. */
+  Optional<NodeId> relieveDisk(Placement placement, boolean trailing) {
+    Optional<NodeId> slow =
+        slowDisks.find(
+            placement.memberNodes().stream()
+                .filter(node -> trailing && workers.isUp(node))
+                .toList());
+    slow.ifPresent(node -> reweigh(node, LEAST_WEIGHT, false));
+    return slow;
   }
 
   /** Gives the members of a backlog weights that match their speeds, and says if any changed. */
@@ -170,7 +175,7 @@ final class Balance {
         if (members.contains(node) && hasWarmed(node, generationNanos) && hasRoom) {
           weight *= WARMING_STEP;
         }
-      } else if (generationNanos > RESTORE_AFTER_NANOS && !backlog) {
+      } else if (generationNanos > RESTORE_AFTER_NANOS && !backlog && !slowDisks.isSlow(node)) {
         weight = levelWeight(standing.weight, loads.of(node), others);
       }
       if (standing.weight < Member.FULL_WEIGHT && weight > standing.weight) {
@@ -247,7 +252,6 @@ final class Balance {
   }
 
   private double busy(NodeId node) {
-    ToCoordinator.Strain strain = workers.status(node).strain();
-    return Math.max(strain.busy(), strain.syncing());
+    return workers.status(node).strain().busy();
   }
 }

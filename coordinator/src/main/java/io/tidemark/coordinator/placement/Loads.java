@@ -4,9 +4,7 @@ import io.tidemark.types.NodeId;
 import java.util.HashMap;
 import java.util.Map;
 
-/**
- * How busy the workers' lanes or disks have been in the last few seconds of the present generation.
- */
+/** How busy the workers' lanes have been in the last few seconds of the present generation. */
 final class Loads {
   private static final double MEMORY_NANOS = 3e9;
 

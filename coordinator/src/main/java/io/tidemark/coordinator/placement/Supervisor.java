@@ -152,12 +152,13 @@ public final class Supervisor {
   /** Returns why a new generation would spread the work better, if it would. */
   public Optional<String> wantsHandover(Placement placement, long generationNanos) {
     boolean trailing = isCatchingUp(placement);
-    Optional<NodeId> relieved = balance.relieve(placement, generationNanos, trailing);
-    if (relieved.filter(balance::isDiskBound).isPresent()) {
+    Optional<NodeId> slowDisk = balance.relieveDisk(placement, trailing);
+    if (slowDisk.isPresent()) {
       // Until its copies had moved, every commit would still wait for that disk.
-      probation.imposeForMove(relieved.get(), incarnation(relieved.get()));
-      return Optional.of("the disk of " + relieved.get() + " cannot keep up");
+      probation.imposeForMove(slowDisk.get(), incarnation(slowDisk.get()));
+      return Optional.of("the disk of " + slowDisk.get() + " cannot keep up");
     }
+    Optional<NodeId> relieved = balance.relieve(placement, generationNanos, trailing);
     if (relieved.isPresent()) {
       return Optional.of(relieved.get() + " cannot keep up");
     }

@@ -76,16 +76,27 @@ class BalanceTest {
   }
 
   @Test
-  void aSlowDiskLosesCopiesUntilItKeepsUpEvenIfItLeadsNothing() {
-    report(FIRST, new ToCoordinator.Strain(0.1, 1, 0, 1), Map.of());
-    report(SECOND, 0.3, Map.of());
-    assertThat(balance.relieve(placement(FIRST, SECOND), SETTLED_NANOS, true)).contains(FIRST);
-    assertThat(balance.isDiskBound(FIRST)).isTrue();
-    assertThat(balance.copyWeight(FIRST)).isEqualTo(25);
-
-    assertThat(balance.relieve(placement(SECOND), 2 * SETTLED_NANOS, false)).contains(FIRST);
-    assertThat(balance.restore(placement(SECOND), 2 * SETTLED_NANOS)).isEmpty();
+  void aSlowDiskLosesItsCopiesUntilItsNextTrialHoweverIdleItLooks() {
+    Placement placement = placement(FIRST, SECOND);
+    reportDisks(Duration.ZERO, 1, 0.1);
+    assertThat(balance.relieveDisk(placement, true)).isEmpty();
+    reportDisks(Duration.ofSeconds(4), 1, 0.1);
+    assertThat(balance.relieveDisk(placement, true)).contains(FIRST);
     assertThat(balance.copyWeight(FIRST)).isEqualTo(5);
+
+    reportDisks(Duration.ofMinutes(9), 0, 0);
+    assertThat(balance.restore(placement, SETTLED_NANOS)).isEmpty();
+    reportDisks(Duration.ofMinutes(2), 0, 0);
+    assertThat(balance.restore(placement, SETTLED_NANOS)).contains(FIRST);
+  }
+
+  @Test
+  void noDiskIsRelievedIfAllAreBusyOrTheTablesAreFresh() {
+    for (int sample = 0; sample < 8; sample++) {
+      boolean allBusy = sample < 4;
+      reportDisks(Duration.ofSeconds(2), 1, allBusy ? 0.7 : 0.1);
+      assertThat(balance.relieveDisk(placement(FIRST, SECOND), allBusy)).isEmpty();
+    }
   }
 
   @Test
@@ -108,6 +119,12 @@ class BalanceTest {
   @Test
   void anIdleClusterSharesEqually() {
     assertThat(Balance.levelWeight(10, 0, 0)).isEqualTo(100);
+  }
+
+  private void reportDisks(Duration after, double first, double second) {
+    simulation.runFor(after);
+    report(FIRST, new ToCoordinator.Strain(0.1, first, 0, 1), Map.of());
+    report(SECOND, new ToCoordinator.Strain(0.1, second, 0, 1), Map.of());
   }
 
   private void report(NodeId node, double busy, Map<Integer, Integer> hotShards) {
