@@ -1,6 +1,7 @@
 package io.tidemark.bench.largestate;
 
 import io.tidemark.bench.backlog.Positive;
+import io.tidemark.bench.load.Scripts;
 import io.tidemark.bench.marrowgate.Testbed;
 import io.tidemark.bench.marrowgate.TestbedOptions;
 import io.tidemark.bench.watch.StorageWatcher;
@@ -10,7 +11,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -76,9 +76,17 @@ public final class LargeStateCommand implements Callable<Integer> {
       testbed
           .peakNodeBytes()
           .ifPresent(peak -> print("largest node", "%,d MiB resident at most", peak >> 20));
-      List<Long> dead = testbed.deadNodes();
-      print("result", "%s; %d nodes died", right ? "all rows right" : "WRONG", dead.size());
-      return right && dead.isEmpty() ? 0 : 1;
+      int dead = Math.max(testbed.deadNodes().size(), nodesNotUp(testbed));
+      print("result", "%s; %d nodes died", right ? "all rows right" : "WRONG", dead);
+      return right && dead == 0 ? 0 : 1;
+    }
+  }
+
+  /** Asks the cluster, whose processes may be on other machines. */
+  private static int nodesNotUp(Testbed testbed) throws SQLException {
+    try (Connection connection = testbed.gateways().getFirst().connect(PATIENCE)) {
+      return Integer.parseInt(
+          Scripts.value(connection, "SELECT count(*) FROM tidemark.nodes WHERE state <> 'up'"));
     }
   }
 
