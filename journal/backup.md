@@ -3,7 +3,7 @@
 **Problem.** Three copies do not survive a wrong `DROP` or the loss of a site. And views cannot be rebuilt from Kafka, which keeps
 minutes or days. So a backup needs operators' state too: the sets behind a distinct count, and both sides of a join.
 
-Only the chosen options were built; the others were ruled out by reading.
+The options in the two tables were ruled out by reading, not built.
 
 ## Taking it
 
@@ -26,5 +26,15 @@ TLS and the check of rights. This works because every copy scans a table in the 
 
 The loaded epoch belongs to generation 0, which no running cluster uses. So the first real generation is an ordinary recovery from it.
 
-The store cannot evict an open epoch, so loading a shard in one epoch would need it all in memory. Each page is therefore sealed
-as an epoch of its own. The restored epoch must come after all of those, which is why its number can be higher than the backup's.
+## Pages go straight into segments
+
+The first restore put each page into an open store, and sealed it as an epoch so that it could be evicted. It passed its tests, which
+are small. With 200 million rows in nodes of 512m it had loaded 1,977 of 5,497 MiB after 231 s, when I stopped it. Half of eight stack
+samples were in the hash index or its repacking, and two in merges.
+
+Pages come in hash order. So memory held a narrow range of hashes, which crowds one corner of an index that is sorted by hash. Tables
+have seeds of their own to prevent just that, but a restore fills a table from itself.
+
+Scan order is also the order of a segment. `Loader` therefore writes each shard as one segment, with no log, index or merge, on several
+threads. The same restore then took 51 s in all, with 60 s of CPU in the command. It also keeps the backup's epoch number, and a load
+that is cut off leaves no copy behind. It checks the order, since a lookup would silently miss a row that is out of place.

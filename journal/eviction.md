@@ -51,6 +51,20 @@ With 200 million rows in 510 MB, filters of 12 bits would take 300 MB or more. T
 and 9 in the others, and 30% of new keys then cost a read, against 1.5% with full filters. Filters and block indexes took 214 MB.
 I did not try filters with a cache line for each key, which are more exact for their size.
 
+## The store alone at ten times the budget
+
+`LargeStateBenchmark FOLDER 200 510 20` runs a leader and a replica in one process, each with 200 million rows (5.18 GB) and a budget of
+510 MB. The files were cached. [Whole clusters](../docs/storage.md#ten-times-the-budget) take 12.5 µs of CPU for an insert on nodes of
+512m, whose stores get a fifth of this budget.
+
+| | Inserts | Updates, Zipf 0.99 | Updates, uniform |
+| --- | --- | --- | --- |
+| CPU for each row, both copies and the driver | 2.2 µs | 3.7 µs | 6.1 µs |
+| Written for each row by each copy | 140 bytes | 90 bytes | 126 bytes |
+| Most memory off the heap | 499 MB | 448 MB | 457 MB |
+
+A cold point read had a p99 of 105 µs with the files cached, and 1.07 ms without. So most of a client's wait is not the store's.
+
 ## Mistakes
 
 - A leader that finds no row on disk notes that with a tombstone, to spare the `put` a second search. As first written, a pin

@@ -30,16 +30,16 @@ sources through the leader, several epochs later, and scaled a budget that was m
 | An epoch's input is at most 1/128 of the store's budget (f7df602) | 30 million | 133 of 112 | 450 |
 | The same | 200 million | 136 of 112 | **519** |
 | That bound shrinks with the node's own pressure; 1 MiB chunks for Netty (e1d555f) | 25 million | 115 of 112 | 477 |
-| The same | 200 million | STORE200 | PEAK200 |
+| The same, at f0154f2, two runs | 200 million | 139 of 112 in one; not recorded in the other | 452, 464 |
 
 The bound does not bind on large nodes: it is 58 MB an epoch at 10.7g. The short run made me think that the first step was enough.
 Filters fill their share only after a hundred million rows, and that used up the slack.
 
-The store's budget is kept by feedback, not by refusing allocations, so it is passed by a few per cent for moments. The JVM's
+The store's budget is kept by feedback, not by refusing allocations, so it is passed for moments, by up to a quarter in a store this small. The JVM's
 reserve has room for that.
 
 ## Why tiny nodes are slow
 
 At 512m the store gets 112 MiB for 5.4 GiB of rows. Filters take a third, and the last 1.4 s of changes another. An eviction then
 writes about 2,000 rows, and creating and syncing those files was a fifth of the CPU. The rate is whatever keeps the recent changes
-small enough, about 220,000 rows a second. Nodes of 1280m took in ten times that with twice as many nodes.
+small enough, about 200,000 rows a second. Six nodes of 1280m took in a billion rows at ten times that rate, and peaked at 1,152 MiB.
