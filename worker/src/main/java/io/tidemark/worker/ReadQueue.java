@@ -1,5 +1,6 @@
 package io.tidemark.worker;
 
+import java.util.function.IntSupplier;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import java.time.Duration;
@@ -18,14 +19,24 @@ final class ReadQueue {
   /** A step may seem long only because it waited for the CPU or the disk. */
   private static final long MAX_REST_NANOS = Duration.ofMillis(50).toNanos();
 
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(1);
+
   private final Clock clock;
+  private final List<Loop> loops;
+  private final IntSupplier busyLanes;
   private final int capacity;
   private final Deque<Loop> idle;
   private final Deque<Job> waiting = new ArrayDeque<>();
 
   private record Job(Runnable read, boolean thenRest) {}
 
-  ReadQueue(Clock clock, List<Loop> loops) {
+  /**
+   * For each lane that is at work, one of the loops rests between reads. Priorities cannot do this,
+   * since the idle class has none.
+   */
+  ReadQueue(Clock clock, List<Loop> loops, IntSupplier busyLanes) {
+    this.loops = loops;
+    this.busyLanes = busyLanes;
     this.clock = clock;
     capacity = MAX_WAITING_PER_LOOP * loops.size();
     idle = new ArrayDeque<>(loops);
@@ -52,12 +63,31 @@ final class ReadQueue {
     for (Job job = takeOrIdle(loop); job != null; job = takeOrIdle(loop)) {
       long startNanos = clock.nanos();
       job.read.run();
+      long endNanos = clock.nanos();
+      long restNanos = Math.min(MAX_REST_NANOS, REST_FACTOR * (endNanos - startNanos));
       if (job.thenRest) {
-        long restNanos = Math.min(MAX_REST_NANOS, REST_FACTOR * (clock.nanos() - startNanos));
         loop.schedule(Duration.ofNanos(restNanos), () -> drain(loop));
         return;
       }
+      if (standsAside(loop, endNanos + restNanos)) {
+        return;
+      }
     }
+  }
+
+  /** Returns whether the loop rests for a lane. It then goes on by itself, at the latest then. */
+  private boolean standsAside(Loop loop, long untilNanos) {
+    boolean rests = loops.indexOf(loop) < busyLanes.getAsInt() && untilNanos - clock.nanos() > LOOK_AGAIN.toNanos();
+    if (rests) {
+      loop.schedule(
+          LOOK_AGAIN,
+          () -> {
+            if (!standsAside(loop, untilNanos)) {
+              drain(loop);
+            }
+          });
+    }
+    return rests;
   }
 
   private synchronized @Nullable Job takeOrIdle(Loop loop) {

@@ -1,5 +1,6 @@
 package io.tidemark.worker;
 
+import java.util.function.IntSupplier;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
@@ -45,14 +46,14 @@ final class ReadServer {
   private final ReadQueue scans;
   private final ReadQueue coldReads;
 
-  ReadServer(Platform platform, ShardRequests requests, Worker worker, int cpus) {
+  ReadServer(Platform platform, ShardRequests requests, Worker worker, int cpus, IntSupplier busyLanes) {
     this.network = platform.network();
     this.clock = platform.clock();
     this.requests = requests;
     this.worker = worker;
     budget = new ReadBudget(cpus, clock.nanos());
-    scans = queue(cpus, i -> platform.newBulkLoop("scan-" + i));
-    coldReads = queue(DISK_READERS, i -> platform.newLoop("cold-read-" + i));
+    scans = queue(cpus, i -> platform.newBulkLoop("scan-" + i), busyLanes);
+    coldReads = queue(DISK_READERS, i -> platform.newLoop("cold-read-" + i), () -> 0);
   }
 
   /**
@@ -98,8 +99,8 @@ final class ReadServer {
     }
   }
 
-  private ReadQueue queue(int threads, IntFunction<Loop> loops) {
-    return new ReadQueue(clock, IntStream.range(0, threads).mapToObj(loops).toList());
+  private ReadQueue queue(int threads, IntFunction<Loop> loops, IntSupplier busyLanes) {
+    return new ReadQueue(clock, IntStream.range(0, threads).mapToObj(loops).toList(), busyLanes);
   }
 
   private void enqueue(ReadQueue queue, NodeId gateway, ShardRequest.Read read) {

@@ -1,5 +1,6 @@
 package io.tidemark.worker;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import java.time.Duration;
@@ -12,6 +13,7 @@ public final class Utilisation {
 
   private final Clock clock;
   private final AtomicLong busyNanos = new AtomicLong();
+  private final AtomicInteger busyLanes = new AtomicInteger();
   private int loops;
   private long sampledNanos;
   private double share;
@@ -47,6 +49,11 @@ public final class Utilisation {
     return sync.whenComplete((_, _) -> countSyncs(-1));
   }
 
+  /** Returns how many lanes are in a task right now, whether or not they have a CPU. */
+  int busyLanes() {
+    return busyLanes.get();
+  }
+
   /** Shares of the time, between 0 and about 1. */
   public record Sample(double lanes, double disk) {}
 
@@ -72,7 +79,9 @@ public final class Utilisation {
   private Runnable timed(Runnable task) {
     return () -> {
       long startNanos = clock.nanos();
+      busyLanes.incrementAndGet();
       task.run();
+      busyLanes.decrementAndGet();
       busyNanos.addAndGet(clock.nanos() - startNanos);
     };
   }

@@ -168,7 +168,7 @@ public final class Worker {
   }
 
   private void listen() {
-    ReadServer reads = new ReadServer(platform, requests, this, lanes.size());
+    ReadServer reads = new ReadServer(platform, requests, this, lanes.size(), utilisation::busyLanes);
     network.listen(Channel.WORKER, ToWorker.class, control, this::receive);
     network.listen(
         Channel.DATA,
