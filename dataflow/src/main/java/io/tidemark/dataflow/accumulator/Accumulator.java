@@ -23,6 +23,11 @@ public abstract class Accumulator {
   /** Reads one state at each cursor and adds it to the cursor's group. */
   public abstract void merge(StateReader in);
 
+  /** Reads each empty group's only state. After this the groups can only give their results. */
+  public void load(StateReader in) {
+    merge(in);
+  }
+
   /** Moves each cursor past one state. It may leave anything in the groups. */
   public void skip(StateReader in) {
     merge(in);

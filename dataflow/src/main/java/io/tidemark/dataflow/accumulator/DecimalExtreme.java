@@ -97,6 +97,18 @@ final class DecimalExtreme extends Accumulator {
   }
 
   @Override
+  public void skip(StateReader in) {
+    for (int i = 0; i < in.count; i++) {
+      int tag = (int) in.unsigned(i);
+      if (tag >= FIRST_SCALE) {
+        in.skipNumber(i);
+      } else if (tag == WIDE) {
+        in.decimal(i);
+      }
+    }
+  }
+
+  @Override
   public void measure(StateWriter out) {
     out.needNumbers(2);
     wide.forEach(out::needDecimal);

@@ -29,6 +29,11 @@ class DistinctCount extends SetAccumulator {
   void spilledChanged(int group, int entry, int change) {}
 
   @Override
+  public void load(StateReader in) {
+    skip(in);
+  }
+
+  @Override
   public void results(int groupCount, Vector out, FailureSink failures) {
     out.reset(groupCount);
     long[] counts = ((LongVector) out).values;

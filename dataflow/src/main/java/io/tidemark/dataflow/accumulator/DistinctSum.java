@@ -79,6 +79,11 @@ final class DistinctSum extends DistinctCount {
   }
 
   @Override
+  public void load(StateReader in) {
+    merge(in);
+  }
+
+  @Override
   public void results(int groupCount, Vector out, FailureSink failures) {
     for (int group = 0; group < groupCount; group++) {
       for (int e = values.first(group); e != ValueCounts.NO_ENTRY; e = values.next(e)) {

@@ -67,6 +67,15 @@ final class LongExtreme extends Accumulator {
   }
 
   @Override
+  public void skip(StateReader in) {
+    for (int i = 0; i < in.count; i++) {
+      if (in.unsigned(i) == ESCAPE) {
+        in.skipNumber(i);
+      }
+    }
+  }
+
+  @Override
   public void measure(StateWriter out) {
     out.needNumbers(2);
   }

@@ -92,13 +92,12 @@ abstract class SetAccumulator extends Accumulator {
     summaries.forEach(summary -> summary.merge(in));
   }
 
+  /** Leaves each group as if all of its values were in the side table, but without a summary. */
   @Override
   public final void skip(StateReader in) {
     for (int i = 0; i < in.count; i++) {
       long header = in.unsigned(i);
-      if ((header & 1) != 0) {
-        in.unsigned(i);
-      }
+      spilled[in.groups[i]] = (header >>> 1) + ((header & 1) == 0 ? 0 : in.unsigned(i));
       for (long left = header >>> 1; left > 0; left--) {
         in.skip(i, (int) in.unsigned(i));
         if (retractable) {

@@ -64,7 +64,7 @@ public final class GroupDecoder {
     errors.clear();
     groups.clear();
     groups.growTo(count);
-    groups.merge(states, stateGroups, wantedStates);
+    groups.load(states, stateGroups, wantedStates);
     groups.reportErrors(onFailure);
     for (int s = wantedStates.nextSetBit(0); s >= 0; s = wantedStates.nextSetBit(s + 1)) {
       groups.results(s, stateColumns[s], onFailure);

@@ -106,12 +106,12 @@ final class Groups {
     mergeErrors();
   }
 
-  /** Like {@link #merge}, but passes over the accumulators that are not wanted. */
-  void merge(BytesVector states, int[] stateGroups, BitSet wanted) {
+  /** Reads one state into each empty group, as far as the wanted accumulators' results need it. */
+  void load(BytesVector states, int[] stateGroups, BitSet wanted) {
     reader.open(states, stateGroups);
     for (int state = 0; state < accumulators.length; state++) {
       if (wanted.get(state)) {
-        accumulators[state].merge(reader);
+        accumulators[state].load(reader);
       } else {
         accumulators[state].skip(reader);
       }

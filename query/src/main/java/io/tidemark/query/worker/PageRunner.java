@@ -1,5 +1,6 @@
 package io.tidemark.query.worker;
 
+import io.tidemark.query.operator.Spares;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Execution;
@@ -38,8 +39,8 @@ final class PageRunner {
     this.root = plan.over(reader).create(execution);
   }
 
-  /** Answers a request, and offers itself for the next if its buffers have stayed small. */
-  byte[] run(PageRequest request, ShardReader shard, Consumer<PageRunner> recycle) {
+  /** Answers a request, and offers itself for the next. */
+  byte[] run(PageRequest request, ShardReader shard, Spares<PageRunner> spares) {
     execution.begin(
         Bindings.decode(fragment.parameters(), request.bindings()).contextOn(new OneShard(shard)));
     reader.seek(shard, request);
@@ -58,7 +59,9 @@ final class PageRunner {
     }
     byte[] answer = PageRequest.answer(reader.lastKey(), codec.encodeBatch(output.batch()));
     if (execution.end()) {
-      recycle.accept(this);
+      spares.giveBack(this);
+    } else {
+      spares.giveBackLarge(this);
     }
     return answer;
   }

@@ -44,7 +44,7 @@ public final class ShardReads {
       case SCAN_PAGE -> {
         PageRequest page = PageRequest.decode(in);
         Spares<PageRunner> spares = runners.get(ByteBuffer.wrap(page.fragment()));
-        yield spares.take().run(page, shard, spares::giveBack);
+        yield spares.take().run(page, shard, spares);
       }
       case BACKUP_PAGE -> BackupPages.serve(in, shard);
       case CHANGE_ROWS, RUN_STATEMENT ->
