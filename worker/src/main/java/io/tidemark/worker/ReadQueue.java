@@ -1,12 +1,12 @@
 package io.tidemark.worker;
 
-import java.util.function.IntSupplier;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads that wait for threads of their own, each of which takes the oldest. Thread-safe. */
@@ -77,7 +77,9 @@ final class ReadQueue {
 
   /** Returns whether the loop rests for a lane. It then goes on by itself, at the latest then. */
   private boolean standsAside(Loop loop, long untilNanos) {
-    boolean rests = loops.indexOf(loop) < busyLanes.getAsInt() && untilNanos - clock.nanos() > LOOK_AGAIN.toNanos();
+    boolean rests =
+        loops.indexOf(loop) < busyLanes.getAsInt()
+            && untilNanos - clock.nanos() > LOOK_AGAIN.toNanos();
     if (rests) {
       loop.schedule(
           LOOK_AGAIN,

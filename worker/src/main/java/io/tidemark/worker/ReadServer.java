@@ -1,6 +1,5 @@
 package io.tidemark.worker;
 
-import java.util.function.IntSupplier;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
@@ -21,6 +20,7 @@ import io.tidemark.types.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,8 @@ final class ReadServer {
   private final ReadQueue scans;
   private final ReadQueue coldReads;
 
-  ReadServer(Platform platform, ShardRequests requests, Worker worker, int cpus, IntSupplier busyLanes) {
+  ReadServer(
+      Platform platform, ShardRequests requests, Worker worker, int cpus, IntSupplier busyLanes) {
     this.network = platform.network();
     this.clock = platform.clock();
     this.requests = requests;

@@ -1,10 +1,10 @@
 package io.tidemark.worker;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Measures how busy the lanes and the disk have been in the last few seconds. */

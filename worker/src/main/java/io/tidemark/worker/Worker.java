@@ -168,7 +168,8 @@ public final class Worker {
   }
 
   private void listen() {
-    ReadServer reads = new ReadServer(platform, requests, this, lanes.size(), utilisation::busyLanes);
+    ReadServer reads =
+        new ReadServer(platform, requests, this, lanes.size(), utilisation::busyLanes);
     network.listen(Channel.WORKER, ToWorker.class, control, this::receive);
     network.listen(
         Channel.DATA,

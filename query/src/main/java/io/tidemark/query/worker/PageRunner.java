@@ -1,12 +1,12 @@
 package io.tidemark.query.worker;
 
-import io.tidemark.query.operator.Spares;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Execution;
 import io.tidemark.query.operator.RowBuffer;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
+import io.tidemark.query.operator.Spares;
 import io.tidemark.query.planning.FragmentPlan;
 import io.tidemark.query.read.Fragment;
 import io.tidemark.query.read.PageRequest;
@@ -14,7 +14,6 @@ import io.tidemark.query.wire.Bindings;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.codec.RowCodec;
-import java.util.function.Consumer;
 
 /** Runs a fragment on one page at a time. It belongs to one thread at a time. */
 final class PageRunner {
