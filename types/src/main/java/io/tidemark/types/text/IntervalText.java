@@ -20,7 +20,7 @@ final class IntervalText {
   private static final String NUMBER = "(?:\\d{1,19}(?:\\.\\d{0,30})?|\\.\\d{1,30})(?![\\d.])";
   private static final Pattern PART =
       Pattern.compile(
-          ("\\s*(?<sign>[+-]?)\\s*(?:(?<hours>\\d{1,19}):(?<minutes>\\d\\d?)(?::(?<seconds>%s))?(?![\\d.])"
+          ("\\s*+(?<sign>[+-]?)\\s*+(?:(?<hours>\\d{1,19}):(?<minutes>\\d\\d?)(?::(?<seconds>%s))?(?![\\d.])"
                   + "|(?<years>\\d{1,9})-(?<months>\\d\\d?)(?![\\d.-])|(?<amount>%s)(?!-)\\s*(?<unit>[a-z]*))[\\s,]*")
               .formatted(NUMBER, NUMBER));
   private static final Pattern ISO =

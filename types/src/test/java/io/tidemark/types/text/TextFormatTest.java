@@ -128,4 +128,11 @@ class TextFormatTest {
           .hasMessageContaining("can be read at once");
     }
   }
+
+  /** With backtracking this takes hours, and one such event would hold up its lane for as long. */
+  @Test
+  void anIntervalOfManySpacesIsRefused() {
+    assertThatThrownBy(() -> TextFormat.parse(SqlType.INTERVAL, "@" + " ".repeat(1 << 20) + "?"))
+        .hasMessageStartingWith("invalid input syntax");
+  }
 }
