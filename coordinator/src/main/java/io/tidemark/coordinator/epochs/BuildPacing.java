@@ -5,7 +5,8 @@ import java.time.Duration;
 
 /**
  * Decides how much history new views take in each epoch. They get the time that live events leave,
- * and none while those catch up. If those stay behind, freshness is lost anyway, and builds go on.
+ * and none while those catch up. If those gain no ground, freshness is lost anyway, and builds go
+ * on.
  */
 final class BuildPacing {
   /** Less than a backlog may take, so that a failure during a build finds the tables fresh. */
@@ -13,9 +14,11 @@ final class BuildPacing {
 
   private static final long BEHIND_MILLIS = 600;
   private static final long LONGEST_YIELD_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long LAP_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long GAIN_MILLIS_PER_LAP = 500;
 
   /** Live events that trail this far will not be fresh soon, whatever builds do. */
-  private static final long HOPELESS_MILLIS = 10_000;
+  private static final long HOPELESS_MILLIS = 60_000;
 
   private static final int LEAST_EVENTS = 8_000;
   private static final int MOST_EVENTS = 400_000;
@@ -29,7 +32,9 @@ final class BuildPacing {
   }
 
   private Live live = Live.LEVEL;
-  private long behindSinceNanos;
+  private long gainedNanos;
+  private long lapStartNanos;
+  private long lapStartMillis;
   private int events = LEAST_EVENTS;
   private int shards = FIRST_SHARDS;
 
@@ -40,10 +45,16 @@ final class BuildPacing {
       return;
     }
     if (live == Live.LEVEL) {
-      behindSinceNanos = nowNanos;
       events = Math.max(LEAST_EVENTS, events / 2);
     }
-    boolean lasting = nowNanos - behindSinceNanos > LONGEST_YIELD_NANOS || millis > HOPELESS_MILLIS;
+    if (live == Live.LEVEL || nowNanos - lapStartNanos >= LAP_NANOS) {
+      if (live == Live.LEVEL || millis <= lapStartMillis - GAIN_MILLIS_PER_LAP) {
+        gainedNanos = nowNanos;
+      }
+      lapStartNanos = nowNanos;
+      lapStartMillis = millis;
+    }
+    boolean lasting = nowNanos - gainedNanos > LONGEST_YIELD_NANOS || millis >= HOPELESS_MILLIS;
     live = lasting ? Live.OVERLOADED : Live.CATCHING_UP;
   }
 

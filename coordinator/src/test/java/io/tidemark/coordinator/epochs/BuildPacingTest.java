@@ -28,6 +28,24 @@ class BuildPacingTest {
   }
 
   @Test
+  void buildsWaitForAsLongAsLiveEventsGainGround() {
+    for (int at = 0; at < 16; at++) {
+      pacing.trailing(17_000 - 1000 * at, second(at));
+      assertThat(pacing.replayBudget()).isZero();
+    }
+  }
+
+  @Test
+  void buildsWaitAgainOnceLiveEventsGainGround() {
+    pacing.trailing(5000, second(0));
+    pacing.trailing(20_000, second(15));
+    assertThat(pacing.replayBudget()).isPositive();
+
+    pacing.trailing(18_000, second(20));
+    assertThat(pacing.replayBudget()).isZero();
+  }
+
+  @Test
   void buildsDoNotWaitForADeepBacklog() {
     pacing.trailing(60_000, second(0));
     assertThat(pacing.replayBudget()).isPositive();
