@@ -3,6 +3,7 @@ package io.tidemark.worker.epochs;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.Tempo;
 import io.tidemark.storage.Store;
@@ -32,6 +33,9 @@ final class SourcePump {
    * evicted for some seven epochs. On their way they also fill the heap several times.
    */
   private static final int STORE_BYTES_PER_EPOCH_BYTE = 128;
+
+  /** The rows pass through the reader's own heap, however many members take them. */
+  private static final int MOST_MEMBERS_PER_READER = 4;
 
   private static final long BACKLOG_REFRESH_NANOS = Duration.ofMillis(20).toNanos();
 
@@ -83,7 +87,7 @@ final class SourcePump {
       open = next;
       events = 0;
       flushedBytes = 0;
-      maxEpochBytes = roomInMemory();
+      maxEpochBytes = roomInMemory() * membersPerReader(next.plan);
       lane.intake()
           .open(next.plan, next.program.catalog(), next.program.plan()::columnsRead, share);
       lane.intake().aimAt(lastCallNanos);
@@ -104,6 +108,12 @@ final class SourcePump {
     Store store = context.store();
     long whole = store.memoryBudgetBytes() / STORE_BYTES_PER_EPOCH_BYTE / context.lanes().size();
     return (long) (whole * Math.max(0, 1 - store.usage().pressure()));
+  }
+
+  /** Where members outnumber partitions, a reader also fills the room of those that read none. */
+  private int membersPerReader(EpochPlan plan) {
+    int partitions = plan.feeds().stream().mapToInt(feed -> feed.starts().length).sum();
+    return Math.clamp(share.members() / Math.max(1, partitions), 1, MOST_MEMBERS_PER_READER);
   }
 
   private void runOnLane(Runnable task) {

@@ -37,6 +37,10 @@ public final class Share {
     return lane;
   }
 
+  public int members() {
+    return members.size();
+  }
+
   int[] partitions(RelationId source, int count) {
     return deals.computeIfAbsent(new Deal(source, count), _ -> deal(source, count));
   }
