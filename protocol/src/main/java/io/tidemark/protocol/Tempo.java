@@ -43,7 +43,7 @@ public record Tempo(
   static Tempo grouped(int groups) {
     return new Tempo(
         ofMillis(Math.clamp(200 + 6L * groups, 200, 400)),
-        ofMillis(600),
+        ofMillis(900),
         ofMillis(500),
         ofMillis(30),
         ofMillis(300),
