@@ -36,6 +36,7 @@ final class ReadBatches {
   private final Lease lease;
   private final PressureGauge gauge;
   private final ReadRouter router;
+  private final WorkerLoads loads;
   private final AtomicLong ids;
   private final Map<Long, Batch> pending = new ConcurrentHashMap<>();
 
@@ -95,16 +96,20 @@ final class ReadBatches {
       if (smallest != null) {
         return smallest.worker;
       }
+      NodeId best = null;
       NodeId fallback = null;
       long first = ids.get();
       for (int i = 0; i < copies.size(); i++) {
         NodeId copy = copies.get(Math.floorMod(first + i, copies.size()));
         if (!copy.equals(network.self()) && !network.isUnreachable(copy, Channel.REQUEST)) {
-          if (!shunned.containsKey(copy)) {
-            return copy;
+          if (!shunned.containsKey(copy) && (best == null || loads.isClearlyBusier(best, copy))) {
+            best = copy;
           }
           fallback = fallback == null ? copy : fallback;
         }
+      }
+      if (best != null) {
+        return best;
       }
       // A copy here is better than a slow one elsewhere.
       return copies.contains(network.self()) ? null : fallback;
@@ -185,6 +190,7 @@ final class ReadBatches {
     this.lease = lease;
     this.gauge = gauge;
     this.router = router;
+    this.loads = new WorkerLoads(clock);
     this.ids = new AtomicLong(platform.newRandom().nextLong());
   }
 
@@ -216,12 +222,17 @@ final class ReadBatches {
     }
     Batch batch = pending.remove(response.id());
     if (batch != null) {
+      // Among few workers, all reads would swing to whichever is least busy at the moment.
+      if (!feed.placement().grid().isDirect()) {
+        loads.heard(batch.worker, response.busyPercent());
+      }
       batch.finish(response.answers());
     }
   }
 
   void tick() {
     long now = clock.nanos();
+    loads.forgetOld();
     shunned.values().removeIf(sinceNanos -> now - sinceNanos > SHUN_NANOS);
     List.copyOf(pending.values()).forEach(batch -> batch.tick(now));
   }

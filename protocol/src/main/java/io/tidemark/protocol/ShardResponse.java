@@ -16,8 +16,10 @@ public sealed interface ShardResponse {
   /**
    * The results of {@link ShardRequest.Reads}, in order. One that is empty or lacking could not be
    * had at once, and must be asked for alone.
+   *
+   * @param busyPercent how busy the worker's lanes are
    */
-  record Answers(long id, List<byte[]> answers, boolean strained) implements ShardResponse {}
+  record Answers(long id, List<byte[]> answers, boolean strained, int busyPercent) implements ShardResponse {}
 
   /**
    * This copy cannot answer at that epoch. Another may.

@@ -8,7 +8,7 @@ import java.time.Duration;
  * How often things happen in a cluster of some size.
  *
  * @param epoch how long an epoch stays open unless somebody waits for it
- * @param longestEpoch up to this, an epoch stays open for as long as the last took to commit
+ * @param longestEpoch up to this, an epoch stays open for nearly as long as the last took
  * @param overhead how long an empty epoch may take to seal
  * @param idle how long a lane lets events gather, since small batches cost much more for each
  * @param heartbeat the longest that a worker goes without a report

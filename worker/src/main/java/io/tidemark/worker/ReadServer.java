@@ -20,7 +20,6 @@ import io.tidemark.types.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,18 +41,19 @@ final class ReadServer {
   private final Clock clock;
   private final ShardRequests requests;
   private final Worker worker;
+  private final Utilisation utilisation;
   private final ReadBudget budget;
   private final ReadQueue scans;
   private final ReadQueue coldReads;
 
-  ReadServer(
-      Platform platform, ShardRequests requests, Worker worker, int cpus, IntSupplier busyLanes) {
+  ReadServer(Platform platform, ShardRequests requests, Worker worker, Utilisation utilisation, int cpus) {
+    this.utilisation = utilisation;
     this.network = platform.network();
     this.clock = platform.clock();
     this.requests = requests;
     this.worker = worker;
     budget = new ReadBudget(cpus, clock.nanos());
-    scans = queue(cpus, i -> platform.newBulkLoop("scan-" + i), busyLanes);
+    scans = queue(cpus, i -> platform.newBulkLoop("scan-" + i), utilisation::busyLanes);
     coldReads = queue(DISK_READERS, i -> platform.newLoop("cold-read-" + i), () -> 0);
   }
 
@@ -86,7 +86,7 @@ final class ReadServer {
       nanos = clock.nanos();
       budget.spend(startNanos, nanos);
     }
-    respond(gateway, new ShardResponse.Answers(reads.id(), answers, budget.isOverdrawn(nanos)));
+    respond(gateway, new ShardResponse.Answers(reads.id(), answers, budget.isOverdrawn(nanos), utilisation.lanesPercent()));
     budget.spend(nanos, clock.nanos());
   }
 
@@ -100,8 +100,8 @@ final class ReadServer {
     }
   }
 
-  private ReadQueue queue(int threads, IntFunction<Loop> loops, IntSupplier busyLanes) {
-    return new ReadQueue(clock, IntStream.range(0, threads).mapToObj(loops).toList(), busyLanes);
+  private ReadQueue queue(int threads, IntFunction<Loop> loops, IntSupplier utilisation::busyLanes) {
+    return new ReadQueue(clock, IntStream.range(0, threads).mapToObj(loops).toList(), utilisation::busyLanes);
   }
 
   private void enqueue(ReadQueue queue, NodeId gateway, ShardRequest.Read read) {

@@ -16,7 +16,7 @@ public final class Utilisation {
   private final AtomicInteger busyLanes = new AtomicInteger();
   private int loops;
   private long sampledNanos;
-  private double share;
+  private volatile double share;
   private int syncs;
   private long syncsCountedNanos;
   private long syncingNanos;
@@ -67,6 +67,11 @@ public final class Utilisation {
     syncingShare = (syncingShare * MEMORY_NANOS + syncingNanos) / (MEMORY_NANOS + elapsedNanos);
     syncingNanos = 0;
     return new Sample(share, syncingShare);
+  }
+
+  /** Returns how busy the lanes were at the last sample. */
+  int lanesPercent() {
+    return (int) (100 * share);
   }
 
   private synchronized void countSyncs(int change) {

@@ -168,8 +168,7 @@ public final class Worker {
   }
 
   private void listen() {
-    ReadServer reads =
-        new ReadServer(platform, requests, this, lanes.size(), utilisation::busyLanes);
+    ReadServer reads = new ReadServer(platform, requests, this, utilisation, lanes.size());
     network.listen(Channel.WORKER, ToWorker.class, control, this::receive);
     network.listen(
         Channel.DATA,
