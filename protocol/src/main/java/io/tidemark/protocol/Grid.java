@@ -23,6 +23,9 @@ public record Grid(List<List<NodeId>> groups) {
   /** From this many members on, groups cost less than messages between all pairs. */
   public static final int GROUPED_FROM = 96;
 
+  /** The same where workers outnumber processors, so that messages are most of their work. */
+  public static final int CROWDED_GROUPED_FROM = 20;
+
   /**
    * Returns the grid of the next generation. Until the cluster has changed in size by about a
    * quarter, members keep their seats.

@@ -48,11 +48,15 @@ public final class Testbed implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "clear-testbed"));
     cpus = CpuSplit.of(options.engineCores);
     cpus.leaveEngineCpus();
+    boolean startsKafka = options.brokers == null && options.needsKafka;
+    if (!startsKafka && !options.gateways.isEmpty()) {
+      return;
+    }
     int port =
         options.basePort > 0
             ? options.basePort
             : FreePorts.range(PORTS_PER_PROCESS * (options.nodes + 1));
-    if (options.brokers == null && options.needsKafka) {
+    if (startsKafka) {
       int kafkaPort = port + PORTS_PER_PROCESS * options.nodes + 1;
       Map<String, String> settings =
           Map.of(

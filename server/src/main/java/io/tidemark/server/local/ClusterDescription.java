@@ -98,6 +98,7 @@ public record ClusterDescription(
     SortedMap<NodeId, String> coordinators = new TreeMap<>();
     layout.coordinators().forEach((name, address) -> coordinators.put(new NodeId(name), address));
     NodeId name = layout.name(index);
+    int processors = Runtime.getRuntime().availableProcessors();
     return new NodeConfig(
         name,
         clusterId,
@@ -110,11 +111,11 @@ public record ClusterDescription(
         Set.of(),
         Objects.requireNonNullElse(layout.machine(), name.name()),
         layout.zone(),
-        Math.ceilDiv(Runtime.getRuntime().availableProcessors(), nodes),
+        Math.ceilDiv(processors, nodes),
         index < layout.servers() ? Math.max(memoryBytes, SERVER_BYTES) : memoryBytes,
         shards,
         layout.workers(),
-        Grid.GROUPED_FROM,
+        nodes > processors ? Grid.CROWDED_GROUPED_FROM : Grid.GROUPED_FROM,
         credentials == null ? null : new Credentials(Path.of(credentials)));
   }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The process of one local node, which may or may not be running. */
@@ -85,6 +86,10 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
 
   List<String> command() {
     List<String> command = new ArrayList<>();
+    if (config.roles().equals(Set.of(Role.WORKER))) {
+      // Among hundreds of equals, the coordinators would miss their heartbeats.
+      command.addAll(List.of("nice", "-n", "5"));
+    }
     command.add(launcher());
     command.add("node");
     command.addAll(identity());
@@ -126,7 +131,8 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
         "--lanes=" + config.lanes(),
         "--memory=" + config.memoryBytes(),
         "--shards=" + config.shards(),
-        "--workers=" + config.workers());
+        "--workers=" + config.workers(),
+        "--grouped-from=" + config.groupedFrom());
   }
 
   private List<String> roleNames() {
