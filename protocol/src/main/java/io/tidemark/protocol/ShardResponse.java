@@ -19,7 +19,8 @@ public sealed interface ShardResponse {
    *
    * @param busyPercent how busy the worker's lanes are
    */
-  record Answers(long id, List<byte[]> answers, boolean strained, int busyPercent) implements ShardResponse {}
+  record Answers(long id, List<byte[]> answers, boolean strained, int busyPercent)
+      implements ShardResponse {}
 
   /**
    * This copy cannot answer at that epoch. Another may.

@@ -20,6 +20,7 @@ import io.tidemark.types.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,8 @@ final class ReadServer {
   private final ReadQueue scans;
   private final ReadQueue coldReads;
 
-  ReadServer(Platform platform, ShardRequests requests, Worker worker, Utilisation utilisation, int cpus) {
+  ReadServer(
+      Platform platform, ShardRequests requests, Worker worker, Utilisation utilisation, int cpus) {
     this.utilisation = utilisation;
     this.network = platform.network();
     this.clock = platform.clock();
@@ -86,7 +88,10 @@ final class ReadServer {
       nanos = clock.nanos();
       budget.spend(startNanos, nanos);
     }
-    respond(gateway, new ShardResponse.Answers(reads.id(), answers, budget.isOverdrawn(nanos), utilisation.lanesPercent()));
+    respond(
+        gateway,
+        new ShardResponse.Answers(
+            reads.id(), answers, budget.isOverdrawn(nanos), utilisation.lanesPercent()));
     budget.spend(nanos, clock.nanos());
   }
 
@@ -100,8 +105,8 @@ final class ReadServer {
     }
   }
 
-  private ReadQueue queue(int threads, IntFunction<Loop> loops, IntSupplier utilisation::busyLanes) {
-    return new ReadQueue(clock, IntStream.range(0, threads).mapToObj(loops).toList(), utilisation::busyLanes);
+  private ReadQueue queue(int threads, IntFunction<Loop> loops, IntSupplier busyLanes) {
+    return new ReadQueue(clock, IntStream.range(0, threads).mapToObj(loops).toList(), busyLanes);
   }
 
   private void enqueue(ReadQueue queue, NodeId gateway, ShardRequest.Read read) {

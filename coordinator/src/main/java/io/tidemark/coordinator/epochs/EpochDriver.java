@@ -295,10 +295,7 @@ public final class EpochDriver {
     // Epochs that queue behind each other only add their fixed cost and their wait.
     // The last quarter of the time, in which copies catch up, can overlap the next epoch's stages.
     long stagesNanos = (proposedNanos - epoch.closedNanos) * 3 / 4;
-    intervalNanos =
-        Math.min(
-            tempo.longestEpoch().toNanos(),
-            (intervalNanos + stagesNanos) / 2);
+    intervalNanos = Math.min(tempo.longestEpoch().toNanos(), (intervalNanos + stagesNanos) / 2);
     summary.readings().forEach(reading -> reportFailure(epoch.planned.catalog(), reading));
     builds.review(epoch.planned.catalog(), next);
     return true;
