@@ -34,6 +34,27 @@ keeps a timeline and is told nothing about faults, so any tool can inject them.
   were refused. With more patient shedding, the worst of ten kills refused 9,942 (20fd7f1) and 28,853
   (704d2bc, same machines), and waits stayed under 1.5 s.
 
+Before the present figures, ten tries of each fault stalled commits for 0.56 to 1.26 s (worker killed, 9246a55), 1.37 to 1.81 s (worker
+paused, 704d2bc), 0.94 to 1.36 s (leader killed, 20fd7f1) and 0.87 to 1.18 s (leader paused, 704d2bc). In 20 kills, the tables twice trailed by
+2.7 s while a returned worker got its share back. The leader's worst is now 1.55 s; its successor shares CPUs with a gateway in that run.
+
+## Losing a gateway
+
+| Build | Kills | Refused by the survivors | Never answered | Longest query |
+| --- | --- | --- | --- | --- |
+| 704d2bc, without TLS | 10 | up to 29,000 a kill | 32, in one of two runs | 1.49 s |
+| cd749e8 | 4 | none | none | 2.22 s |
+| d7f0e62 | 5 | none | none | 0.34 s |
+
+- **Refusals** ended with df5f5b2, which gives cold loops and an influx of connections 3 s to settle.
+- **Unanswered queries** did not recur once the load probed silent connections (58ae283). That fits a lost reset, but nine
+  kills do not prove it: the 32 came once in twenty.
+- **The long waits were mostly the benchmark's.** Its two threads salted a password for each of thousands of new logins, and
+  its CPU use rose by a core meanwhile. It now salts once (dd60ed3). The gateways' scheduling changed between these runs too.
+- **A gateway still refused 2,513 queries with no fault near it**, while a coordinator started on the same CPUs and no query had
+  waited 0.2 s. More patience for all would let a spike's queue grow. A loop now gets the 3 s if its statements come at under 1.25
+  times their calm rate (e413f56). c9dc9f2 has the same aim, and the next run had both and refused nothing.
+
 ## Tried without a clear gain
 
 - Scans at niceness 16 and epochs of up to 800 ms, against 8 and 400 ms: no difference that three faults
