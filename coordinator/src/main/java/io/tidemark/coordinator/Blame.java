@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.types.NodeId;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /** Finds the node that holds an overdue epoch back. */
@@ -21,14 +23,18 @@ final class Blame {
    *
    * @param stragglers the nodes that have not reported, each with those that it waits for
    * @param nodes how many nodes the commit needs
+   * @param load how busy a node's lanes or disk have been lately
    */
-  static Optional<NodeId> culprit(SortedMap<NodeId, Wait> stragglers, int nodes) {
+  static Optional<NodeId> culprit(
+      SortedMap<NodeId, Wait> stragglers, int nodes, ToDoubleFunction<NodeId> load) {
     List<NodeId> busy =
         stragglers.keySet().stream()
             .filter(node -> requireNonNull(stragglers.get(node)).nodes().isEmpty())
             .toList();
     if (!busy.isEmpty()) {
-      return 2 * busy.size() <= nodes ? Optional.of(busy.getFirst()) : Optional.empty();
+      return 2 * busy.size() <= nodes
+          ? busy.stream().max(Comparator.comparingDouble(load))
+          : Optional.empty();
     }
     // Everyone who is late waits for someone else, so messages are being lost. Those who are
     // further on only wait because of the first.

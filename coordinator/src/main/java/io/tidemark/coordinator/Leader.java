@@ -282,7 +282,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   private boolean breakStall(EpochDriver stalled) {
     SortedMap<NodeId, Wait> stragglers = stalled.stragglers();
-    Optional<NodeId> culprit = Blame.culprit(stragglers, copies().inSyncNodes().size());
+    Optional<NodeId> culprit =
+        Blame.culprit(stragglers, copies().inSyncNodes().size(), workers::load);
     // Work that is merely slow gets longer, since a rollback would only start it again.
     boolean atWork = stragglers.values().stream().anyMatch(wait -> wait.nodes().isEmpty());
     if (stragglers.isEmpty()

@@ -54,7 +54,7 @@ final class Balance {
   /** Relieved to below this weight, a node gives up copies too and not only their lead. */
   private static final int SHEDS_COPIES = 40;
 
-  private static final int FEWER_COPIES_WEIGHT = 25;
+  private static final int FEWER_COPIES_WEIGHT = 30;
 
   private static final long RELIEVE_AFTER_NANOS = Duration.ofSeconds(7).toNanos();
   private static final long WARM_AFTER_NANOS = Duration.ofSeconds(8).toNanos();
@@ -100,12 +100,10 @@ final class Balance {
 
   /** Returns a node's share of copies, in the same terms. */
   int copyWeight(NodeId node) {
-    int weight = weight(node);
-    if (weight >= SHEDS_COPIES || standing(node).warming) {
+    if (weight(node) >= SHEDS_COPIES || standing(node).warming) {
       return Member.FULL_WEIGHT;
     }
-    // Few steps, since each moves copies.
-    return weight < SHEDS_COPIES / 2 ? LEAST_WEIGHT : FEWER_COPIES_WEIGHT;
+    return slowDisks.isSlow(node) ? LEAST_WEIGHT : FEWER_COPIES_WEIGHT;
   }
 
   /** Returns what leading a shard costs, in ordinary shards. */
@@ -124,7 +122,7 @@ final class Balance {
     placement.memberNodes().stream()
         .filter(node -> workers.isUp(node) && !slowDisks.isSlow(node))
         .forEach(node -> sample.put(node, busy(node)));
-    loads.observe(sample, generationNanos);
+    loads.observe(sample, this::weight, generationNanos);
     backlog = trailing;
     sample.keySet().removeIf(this::isWarming);
     List<NodeId> strained =

@@ -146,6 +146,11 @@ public final class Workers {
     return isHeard(node) && status(node).fault() == null;
   }
 
+  /** Returns how busy a node's lanes or its disk are, whichever is more. A silent one is full. */
+  public double load(NodeId node) {
+    return isUp(node) ? Math.max(status(node).strain().busy(), status(node).strain().syncing()) : 1;
+  }
+
   /** Returns the worst of each figure over the workers that are up. */
   public Strain worstStrain() {
     return up().stream()

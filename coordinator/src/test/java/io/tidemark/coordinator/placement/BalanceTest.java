@@ -100,6 +100,22 @@ class BalanceTest {
   }
 
   @Test
+  void aRelievedNodesRoomIsNoReasonToRelieveTheNext() {
+    NodeId third = new NodeId("w4");
+    Placement placement = placement(FIRST, SECOND, third);
+    Balance three = new Balance(platform.clock(), workers, placement);
+    report(FIRST, 1, Map.of());
+    report(SECOND, 0.15, Map.of());
+    report(third, 0.15, Map.of());
+    assertThat(three.relieve(placement, SETTLED_NANOS, true)).contains(FIRST);
+
+    report(FIRST, 0.1, Map.of());
+    report(SECOND, 0.9, Map.of());
+    report(third, 0.6, Map.of());
+    assertThat(three.relieve(placement, 2 * SETTLED_NANOS, true)).isEmpty();
+  }
+
+  @Test
   void aNodeThatIsStillSlowGetsNothingBackThoughItHasRoom() {
     assertThat(Balance.levelWeight(21, 0.29, 0.25)).isEqualTo(21);
   }
