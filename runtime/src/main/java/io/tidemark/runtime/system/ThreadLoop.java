@@ -1,5 +1,6 @@
 package io.tidemark.runtime.system;
 
+import io.tidemark.runtime.Crowd;
 import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Linux;
 import io.tidemark.runtime.Loop;
@@ -25,6 +26,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final PriorityQueue<Timer> timers = new PriorityQueue<>();
   private final Consumer<Throwable> onFailure;
+  private final Crowd crowd;
   private final Thread thread;
   private final AtomicBoolean started = new AtomicBoolean();
   private long timersAdded;
@@ -33,17 +35,18 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   /** The first task that throws ends the thread and is reported to {@code onFailure}. */
   public ThreadLoop(String name, Consumer<Throwable> onFailure) {
-    this(name, 0, onFailure);
+    this(name, Priority.USUAL, new Crowd(), onFailure);
   }
 
-  /** With a positive niceness, makes a loop for heavy work, which lets other threads go first. */
-  ThreadLoop(String name, int niceness, Consumer<Throwable> onFailure) {
+  /** Makes a loop that belongs to the crowd while it has work. */
+  ThreadLoop(String name, Priority priority, Crowd crowd, Consumer<Throwable> onFailure) {
     this.onFailure = onFailure;
+    this.crowd = crowd;
     thread =
-        niceness > 0
-            ? new TimeSlice.HeavyThread(
-                Linux.yielding(niceness, this::run), name, Codec.STACK_BYTES)
-            : new Thread(null, this::run, name, Codec.STACK_BYTES);
+        priority == Priority.USUAL
+            ? new Thread(null, this::run, name, Codec.STACK_BYTES)
+            : new TimeSlice.HeavyThread(
+                Linux.yielding(priority.niceness, this::run), name, priority == Priority.BULK ? crowd : null);
     thread.setDaemon(true);
   }
 
@@ -86,6 +89,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   }
 
   private void run() {
+    crowd.join();
     try {
       while (!closed) {
         long nanosToNextTimer = queueDueTimers();
@@ -100,6 +104,8 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     } catch (Throwable failure) {
       closed = true;
       onFailure.accept(failure);
+    } finally {
+      crowd.leave();
     }
   }
 
@@ -118,7 +124,9 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private void sleep(long nanos) {
     idle = true;
     if (tasks.isEmpty()) {
+      crowd.leave();
       LockSupport.parkNanos(nanos);
+      crowd.join();
     }
     idle = false;
   }
