@@ -31,8 +31,8 @@ final class ReadQueue {
   private record Job(Runnable read, boolean thenRest) {}
 
   /**
-   * For each lane that is at work, one of the loops rests between reads. Priorities cannot do this,
-   * since the idle class has none.
+   * For each lane that is at work, one of the loops rests between reads, but never the last of
+   * several. Priorities cannot do this, since the idle class has none.
    */
   ReadQueue(Clock clock, List<Loop> loops, IntSupplier busyLanes) {
     this.loops = loops;
@@ -78,7 +78,7 @@ final class ReadQueue {
   /** Returns whether the loop rests for a lane. It then goes on by itself, at the latest then. */
   private boolean standsAside(Loop loop, long untilNanos) {
     boolean rests =
-        loops.indexOf(loop) < busyLanes.getAsInt()
+        loops.indexOf(loop) < Math.min(busyLanes.getAsInt(), Math.max(1, loops.size() - 1))
             && untilNanos - clock.nanos() > LOOK_AGAIN.toNanos();
     if (rests) {
       loop.schedule(
