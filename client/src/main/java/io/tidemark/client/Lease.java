@@ -22,8 +22,8 @@ final class Lease {
   private static final long SHORT_QUERY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /**
-   * The floor waits this long for a query that holds its epoch. Behind the floor the epoch is a pin,
-   * for which every copy of every row that changes is saved once more.
+   * The floor waits this long for a query that holds its epoch. Behind the floor the epoch is a
+   * pin, for which every copy of every row that changes is saved once more.
    */
   private static final long HELD_QUERY_NANOS = Duration.ofMillis(2500).toNanos();
 

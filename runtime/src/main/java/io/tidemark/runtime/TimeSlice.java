@@ -1,9 +1,9 @@
 package io.tidemark.runtime;
 
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes threads of heavy work give up the CPU on time. Linux notices that a thread's slice is over
@@ -32,8 +32,8 @@ public final class TimeSlice {
   }
 
   /**
-   * Work that can wait calls this often, while it holds no lock that others need. On a bulk loop, it
-   * rests for two thirds of the time during which the node has more heavy work than CPUs.
+   * Work that can wait calls this often, while it holds no lock that others need. On a bulk loop,
+   * it rests for two thirds of the time during which the node has more heavy work than CPUs.
    */
   public static void standAside() {
     if (Thread.currentThread() instanceof HeavyThread thread

@@ -1,7 +1,7 @@
 package io.tidemark.runtime.system;
 
-import io.tidemark.runtime.Crowd;
 import io.tidemark.runtime.Cpus;
+import io.tidemark.runtime.Crowd;
 import io.tidemark.runtime.Linux;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -24,7 +24,8 @@ final class RightOfWay implements AutoCloseable {
   /** Loops start their threads late, so all are looked at again after so many periods. */
   private static final int PERIODS_PER_SWEEP = 20;
 
-  private final Thread thread = Thread.ofPlatform().name("right-of-way").daemon().unstarted(this::run);
+  private final Thread thread =
+      Thread.ofPlatform().name("right-of-way").daemon().unstarted(this::run);
   private final Crowd crowd;
   private final LongSupplier heavyNanos;
   private int nodeCpus;
@@ -101,7 +102,8 @@ final class RightOfWay implements AutoCloseable {
             () ->
                 Linux.setIdleClass(Linux.THIS_THREAD, true)
                     && Linux.setIdleClass(Linux.THIS_THREAD, false),
-            trial -> Thread.ofPlatform().daemon().start(Linux.yielding(Priority.LANE.niceness, trial)))
+            trial ->
+                Thread.ofPlatform().daemon().start(Linux.yielding(Priority.LANE.niceness, trial)))
         .join();
   }
 }

@@ -1,7 +1,7 @@
 package io.tidemark.runtime.system;
 
-import io.tidemark.runtime.Crowd;
 import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Crowd;
 import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;

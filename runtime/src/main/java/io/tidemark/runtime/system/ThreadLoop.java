@@ -1,7 +1,7 @@
 package io.tidemark.runtime.system;
 
-import io.tidemark.runtime.Crowd;
 import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.Crowd;
 import io.tidemark.runtime.Linux;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.TimeSlice;
@@ -46,7 +46,9 @@ public final class ThreadLoop implements Loop, AutoCloseable {
         priority == Priority.USUAL
             ? new Thread(null, this::run, name, Codec.STACK_BYTES)
             : new TimeSlice.HeavyThread(
-                Linux.yielding(priority.niceness, this::run), name, priority == Priority.BULK ? crowd : null);
+                Linux.yielding(priority.niceness, this::run),
+                name,
+                priority == Priority.BULK ? crowd : null);
     thread.setDaemon(true);
   }
 
