@@ -263,9 +263,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       Placement adjusted = supervisor.adjust(placement, proposed.epoch(), grow);
       if (adjusted != null) {
         propose(adjusted);
-      } else if (grow && !driver.isWindingDown() && clock.nanos() - placedNanos > CALM_NANOS) {
+      } else if (grow && !driver.isWindingDown()) {
+        boolean calm = clock.nanos() - placedNanos > CALM_NANOS;
         supervisor
-            .wantsHandover(placement, clock.nanos() - generationNanos)
+            .wantsHandover(placement, clock.nanos() - generationNanos, calm)
             .ifPresent(this::handOver);
       }
     }

@@ -137,6 +137,7 @@ final class Balance {
     }
     strained.forEach(
         node -> reweigh(node, (int) (weight(node) * loads.beside(node) / loads.of(node)), false));
+    rescale(sample.keySet());
     hotShards.clear();
     hotShards.putAll(reportedHot(placement));
     return strained.stream().max(Comparator.comparingDouble(loads::of));
@@ -226,6 +227,12 @@ final class Balance {
       standings.put(node, known);
     }
     return known;
+  }
+
+  /** Keeps the highest weight full, or reliefs in turn would make every node shed its copies. */
+  private void rescale(Set<NodeId> nodes) {
+    int highest = nodes.stream().mapToInt(this::weight).max().orElseThrow();
+    nodes.forEach(node -> reweigh(node, weight(node) * Member.FULL_WEIGHT / highest, false));
   }
 
   private void reweigh(NodeId node, int weight, boolean warming) {

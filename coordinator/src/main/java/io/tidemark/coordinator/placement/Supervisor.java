@@ -149,8 +149,12 @@ public final class Supervisor {
     return nextGeneration(old, base, shards);
   }
 
-  /** Returns why a new generation would spread the work better, if it would. */
-  public Optional<String> wantsHandover(Placement placement, long generationNanos) {
+  /**
+   * Returns why a new generation would spread the work better, if it would.
+   *
+   * @param calm whether copies have stopped moving; until then only a relief is worth a handover
+   */
+  public Optional<String> wantsHandover(Placement placement, long generationNanos, boolean calm) {
     boolean trailing = isCatchingUp(placement);
     Optional<NodeId> slowDisk = balance.relieveDisk(placement, trailing);
     if (slowDisk.isPresent()) {
@@ -161,6 +165,9 @@ public final class Supervisor {
     Optional<NodeId> relieved = balance.relieve(placement, generationNanos, trailing);
     if (relieved.isPresent()) {
       return Optional.of(relieved.get() + " cannot keep up");
+    }
+    if (!calm) {
+      return Optional.empty();
     }
     if (balance.level()) {
       return Optional.of("the workers' speeds differ");

@@ -116,6 +116,20 @@ class BalanceTest {
   }
 
   @Test
+  void reliefsInTurnDoNotLeaveEveryNodeWithALowWeight() {
+    Placement placement = placement(FIRST, SECOND);
+    report(FIRST, 1, Map.of());
+    report(SECOND, 0.25, Map.of());
+    assertThat(balance.relieve(placement, SETTLED_NANOS, true)).contains(FIRST);
+
+    report(FIRST, 0.25, Map.of());
+    report(SECOND, 1, Map.of());
+    assertThat(balance.relieve(placement, 2 * SETTLED_NANOS, true)).contains(SECOND);
+    assertThat(balance.copyWeight(FIRST)).isEqualTo(100);
+    assertThat(balance.copyWeight(SECOND)).isEqualTo(100);
+  }
+
+  @Test
   void aNodeThatIsStillSlowGetsNothingBackThoughItHasRoom() {
     assertThat(Balance.levelWeight(21, 0.29, 0.25)).isEqualTo(21);
   }
