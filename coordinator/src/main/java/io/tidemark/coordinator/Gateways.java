@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  */
 final class Gateways {
   /** A silent gateway's transactions keep their epochs at least as long as a pin does. */
-  private static final long LEASE_NANOS = Leader.PIN_LIFETIME.toNanos();
+  private static final long LEASE_NANOS = PinTimers.LIFETIME.toNanos();
 
   /** A process that is heard for this long is alive, so the node's other processes are not. */
   private static final long SUCCESSION_NANOS = Duration.ofSeconds(3).toNanos();

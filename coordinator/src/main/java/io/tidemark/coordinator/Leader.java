@@ -44,9 +44,6 @@ import org.slf4j.LoggerFactory;
  * deposed leader still sends can mix with its epochs.
  */
 final class Leader implements EpochDriver.Commits, AutoCloseable {
-  /** Users are promised ten minutes from when the pin is granted. */
-  static final Duration PIN_LIFETIME = Duration.ofMinutes(12);
-
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
   /** Copies are admitted and moved on one check in this many. */
@@ -74,7 +71,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final Patience patience = new Patience();
   private final long author;
   private final long startedNanos;
-  private final Map<Long, Long> pinSeenNanos = new HashMap<>();
+  private final PinTimers pinTimers;
 
   private @Nullable EpochDriver driver;
   private Stamp proposed;
@@ -97,6 +94,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       Supervisor.Formation formation) {
     this.platform = platform;
     this.clock = platform.clock();
+    pinTimers = new PinTimers(clock);
     this.log = log;
     this.state = state;
     this.workers = workers;
@@ -325,15 +323,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   }
 
   private void expirePins() {
-    List<History.Pin> pins = state.history().pins();
-    pinSeenNanos
-        .keySet()
-        .retainAll(pins.stream().map(History.Pin::serial).collect(Collectors.toSet()));
-    for (History.Pin pin : pins) {
-      if (clock.nanos() - pinSeenNanos.computeIfAbsent(pin.serial(), _ -> clock.nanos())
-          > PIN_LIFETIME.toNanos()) {
-        append(new LogRecord.ExpirePin(pin.epoch(), pin.serial()));
-      }
-    }
+    pinTimers
+        .lapsed(state.history().pins(), gateways.heard())
+        .forEach(pin -> append(new LogRecord.ExpirePin(pin.epoch(), pin.serial())));
   }
 }
