@@ -1,0 +1,50 @@
+# Long pins
+
+Under the main job nearly every row changes within two minutes. A pin that was meant to cost only the changed rows so kept almost a
+second copy in memory, and every checkpoint wrote that copy again.
+
+## Versions in memory, or a file for the pin
+
+`StoreBenchmark FOLDER 300 pin` at ad0b215. The second column has `LIVE_BYTES_PER_PINNED_BYTE` in `Archives` set to 0, which is the design
+before 73f0746. The three ran at the same time on five CPUs of an AMD EPYC virtual machine, once.
+
+| | No pin | Versions in memory | Archive (chosen) |
+| --- | --- | --- | --- |
+| Memory at the end, GB | 2.99 | 5.91 | 3.36 |
+| Leader's seal, ns for each changed row | 4 | 34 | 19 |
+| Replica's apply | 62 | 95 | 79 |
+| Log and compaction | 55 | 91 | 76 |
+| Bytes written for each changed row | 41.6 | 53.6 | 46.5 |
+| Segments at the end, GB | 1.17 | 2.10 | 2.35 |
+| Scan at the pin, ns a row | | 43, 39 | 42, 32 |
+
+The times include the epochs before the archives were written. An archive costs a tenth more disk, because it also holds the rows that
+never changed. Pins cannot share rows either: six epochs took 7.4 times the live rows on a cluster. Before archives, five took 6.4 in
+`PinnedDiskBenchmark`'s simulated time, so there was little to share.
+
+## The runs at the standard load
+
+**The first was given up after 13 minutes.** Three gateways and the coordinators shared one machine of 4 CPUs, which was 90% busy, a
+fifth of it with the network's tunnel. Ingest kept up, also through the kill. But at times half of the point queries were refused, and
+scans of pins had started over 28 times and were piling up. That was my sizing, so the second run had twice the CPUs for gateways.
+
+**[The second](../docs/storage.md#pins-at-the-standard-load) met every target for the disk, and lost one rescan.** A pin lasted 12
+minutes, and the last rescan begins at 11. The other four took 28 to 49 s. This one was refused with `53000` after 15 s, began again,
+and got `72000` between two tables. No promise was broken, but a job that is reading a pin should not lose it.
+
+| Option | |
+| --- | --- |
+| A longer life | It only moves the edge, and forgotten pins hold their disk for longer. |
+| Let the benchmark renew its pins | Every user would have to do the same. |
+| **Keep a pin until a minute after a gateway last held its epoch** | Chosen. A running statement keeps those versions anyway, so this costs a minute. |
+
+Gateways report what they hold with their heartbeats, so a pin that sees only quick point reads may still lapse at 12 minutes.
+
+While pins were scanned, the gateways refused 1.8% of the run's point queries, though the one that I looked at was at most 68% busy. In
+the worst minute lag stayed under 0.8 s, which points to the rule about long rounds. [That rule](../docs/overload.md#admission) has since become more patient.
+I did not profile it, or measure it again at this load.
+
+## Small stores
+
+The log may always hold 15 s of changes, which at the standard load is about 0.7 of the live rows. With fewer rows for the rate it is
+more, and the limits of two and three times do not hold. An early run with 1 million keys at 50,000 events a second reached 2.2 and 3.1.
