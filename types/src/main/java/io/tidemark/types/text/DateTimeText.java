@@ -20,8 +20,8 @@ final class DateTimeText {
           """
           (?ix) (?: (?<year>\\d{4,7}) [-/] (?<month>\\d\\d?) [-/] (?<day>\\d\\d?) | (?<packed>\\d{8}) )
           (?: (?:T|\\s+) (?<hour>\\d\\d?) : (?<minute>\\d\\d?)
-              (?: : (?<second>\\d\\d?) (?<fraction>\\.\\d*)? )? (?: \\s* (?<half>[AP]M) \\b )? )?
-          (?<era1> \\s+ (?:BC|AD) \\b )?
+              (?: : (?<second>\\d\\d?) (?<fraction>\\.\\d*)? )? (?: \\s* (?<half>[AP]M) \\b (?!-) )? )?
+          (?<era1> \\s+ (?:BC|AD) \\b (?!-) )?
           (?: \\s* (?<sign>[+-]) (?<zoneHour>\\d\\d??) (?: :? (?<zoneMinute>\\d\\d) (?: (?<=:\\d\\d) : (?<zoneSecond>\\d\\d) )? )?
             | \\s* (?<zone> Z | UTC | GMT | [A-Z]+/[A-Z_/-]+ ) )?
           (?<era2> \\s+ (?:BC|AD) )?
