@@ -57,8 +57,4 @@ idempotent. Partitions that had just been created were still refusing requests, 
 refused a first batch and took the second. The producer now waits for every partition, keeps one
 request in flight, and still checks the offsets that it is given.
 
-## Left open
-
-Leader epochs are not committed with offsets, so a log that is truncated and grows again while no
-reader is open goes unnoticed. The tests use one broker, so a change of leader between brokers has
-not been exercised.
+Changes of leader came later: see [the reading against Kafka's source](reading-the-specifications.md#kafka).

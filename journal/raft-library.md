@@ -50,6 +50,7 @@ upgrade must pass the simulation again, at many seeds.
 | Raises a losing candidate's term again and again | Sends the candidate back to pre-votes, with a limit that doubles |
 | Ignores the term in a refused pre-vote, so two survivors can block each other for ever | Adopts that term. `ElectionTest` has the case, and fails without this |
 | Acknowledges a deposed leader's snapshot to a leader that may not exist | Drops such snapshots. A search of 30,000 simulated runs logged this 53 times |
+| Does not answer the offer of a snapshot that it has passed | Handles the offer as a heartbeat |
 | Logs a state machine's exception and goes on | Halts the node |
 
 ## A wrong guess

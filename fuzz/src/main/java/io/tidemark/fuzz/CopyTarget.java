@@ -55,8 +55,9 @@ final class CopyTarget {
     Target.expectEqual(
         "written and read", rows, read(options, columns, again, again.length, Unpooled.buffer()));
     // PostgreSQL takes a byte-order mark for data, and a blank first line for the header.
-String text = Target.text(data, 0);
-if (!text.startsWith("\uFEFF") && !(dialect.containsValue("true") && text.lines().limit(1).allMatch(String::isBlank))) {
+    String text = Target.text(data, 0);
+    if (!text.startsWith("\uFEFF")
+        && !(dialect.containsValue("true") && text.lines().limit(1).allMatch(String::isBlank))) {
       Postgres.copy(columns.size(), dialect, data)
           .ifPresent(theirs -> Target.expectEqual("PostgreSQL", theirs, rows.get()));
     }

@@ -1,7 +1,5 @@
 package io.tidemark.fuzz;
 
-import tools.jackson.core.StreamReadConstraints;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.connectors.json.Events;
@@ -25,6 +23,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
 
 /**
@@ -46,7 +45,14 @@ final class JsonTarget {
           new Column("unread", SqlType.TEXT));
   private static final List<SqlType> READ =
       COLUMNS.stream().map(Column::type).limit(COLUMNS.size() - 1).toList();
-  private static final JsonFactory JSON = JsonFactory.builder().streamReadConstraints(StreamReadConstraints.builder().maxNameLength(Integer.MAX_VALUE).maxNumberLength(Integer.MAX_VALUE).build()).build();
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .maxNumberLength(Integer.MAX_VALUE)
+                  .build())
+          .build();
   private static final int MAX_EVENTS = 8;
 
   /** More than the decoder needs to see before it learns a shape. */
