@@ -17,6 +17,9 @@ None of the alternatives was built.
 | What Kafka holds | A `read_committed` consumer's record | A producer does not know the fate of events sent during a broker's crash. Lag counts from when that consumer had an event, so it is never overstated. |
 | Writes of unknown outcome | The writer takes a new name after one | Each writer's effects are then a prefix of its writes, and one number for each writer fixes all tables at an epoch. No search through orders is needed. |
 | When the next fault starts | After full health | Two lost disks in a row are not covered. `two-at-once`, `flap` and `forgetful-majority` strike during recoveries. |
+| How to judge a replaced view | Each row names its version, which also scales its total and moves it in the index | One row then fixes the whole epoch, so a dependent or an index of the other version cannot pass. Versions read Kafka and a view in turn. |
+| How to judge a subscription | Its copy at each `commit` is recorded as a read | Every check of reads then applies to it unchanged. One of those found the only bug in them. |
+| Changes of nodes | Each is undone before the next fault | Gateways and coordinators keep their numbers, so all other faults work as before. The price: a cluster never grows by more than one worker. |
 
 ## Planted bugs
 
@@ -51,10 +54,36 @@ What they found in the engine:
   to 11.5 s after other faults.
 - On starved processors, coordinators elected and deposed leaders for up to a minute.
 
+## Replacements, upserts, subscriptions and changes of nodes
+
+These checks came later, again from the documents alone. Each has a written history that breaks it
+in the checker's tests; no bug was planted in the engine for them. Runs before the final ones in
+[Testing](../docs/testing.md#results):
+
+| commit | cluster | faults | events a second | answers | time limits |
+| --- | --- | --- | --- | --- | --- |
+| 66a1fa1 | 3 nodes, old checks only, on shared CPUs at a load of 465 | 20 | 10,000 | Right. | Freshness missed between faults. |
+| c11ff42 | 3 nodes on 6 cores, two runs | 12 changes of nodes | 10,000 | Right. | Kept. |
+| c11ff42 | 3 nodes on 8 cores | 32 | 50,000 | **One subscription began an epoch too early.** | Kept. |
+| c11ff42 | 6 nodes in groups on 8 cores, TLS | 35 | 20,000 | **Two did.** | Kept, but for two false alarms below. |
+| c11ff42 | 5 machines, TLS | 11 | 50,000 | Right. | Four gateways confirmed no write within 30 s; see below. |
+| db25b56 | 4 nodes of 300 MB on 6 cores, 300,000 keys | 6 | 15,000 | Right. | **Missed.** After `kill-all` the tables were fresh only 63 s after the restart, and two subscriptions trailed by over 2 s. |
+| fc58883 | 4 nodes in groups on 6 cores, TLS | 12 | 10,000 | Right. | Kept. |
+
+- A subscription that resumed from a pin could share a confirmation that was already under way, and so
+  start before an epoch that another gateway had served 2 to 12 ms earlier. Its rows were right for
+  its epoch. 09c6b29 fixes it.
+- In the run with small nodes, a backlog of 17 s drained at about 1.4 times the live rate while views were
+  built from Kafka's history. Whether the builds or the CPUs were the limit was not measured.
+
 ## Wrong guesses
 
 - That `max_staleness` covers any query. It does not apply to one that reads only system tables, so
   the first version of that check reported answers that were allowed. The query now also reads a view.
 - That JVMs without the optimizing compiler would recover sooner on few cores. They did not keep up
   with the load at all, though a change of the engine's balancing came at the same time.
+- That one view is enough for that query. The limit covers only the sources of the views that are read,
+  so the new upsert source raised two false alarms. The query now reads a view of each source.
+- That a client notices a power cut. Writers waited 60 s on connections that nobody had closed,
+  which looked like gateways that took no writes. They now use TCP keepalive; the limit stayed.
 - That a stall belongs to the fault before it. It then counted the next fault's too.
