@@ -2,8 +2,6 @@ package io.tidemark.runtime;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes threads of heavy work give up the CPU on time. Linux notices that a thread's slice is over
@@ -12,11 +10,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TimeSlice {
   private static final long CHECK_NANOS = 150_000;
-
-  /** Bulk work that stands aside works and rests by turns for so long. */
-  private static final long WORK_NANOS = 500_000;
-
-  private static final long REST_NANOS = 1_000_000;
 
   private TimeSlice() {}
 
@@ -31,31 +24,14 @@ public final class TimeSlice {
     }
   }
 
-  /**
-   * Work that can wait calls this often, while it holds no lock that others need. On a bulk loop,
-   * it rests for two thirds of the time during which the node has more heavy work than CPUs.
-   */
-  public static void standAside() {
-    if (Thread.currentThread() instanceof HeavyThread thread
-        && thread.givesWayTo != null
-        && thread.givesWayTo.isTooLarge()
-        && System.nanoTime() - thread.restedNanos > WORK_NANOS) {
-      LockSupport.parkNanos(REST_NANOS);
-      thread.restedNanos = System.nanoTime();
-    }
-  }
-
   /** The only kind of thread on which {@link #check} has an effect. */
   public static final class HeavyThread extends Thread {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-    private final @Nullable Crowd givesWayTo;
     private long checkedNanos = System.nanoTime();
-    private long restedNanos = checkedNanos;
 
-    public HeavyThread(Runnable body, String name, @Nullable Crowd givesWayTo) {
-      super(null, body, name, Codec.STACK_BYTES);
-      this.givesWayTo = givesWayTo;
+    public HeavyThread(Runnable body, String name, long stackBytes) {
+      super(null, body, name, stackBytes);
     }
 
     public long cpuNanos() {

@@ -1,7 +1,6 @@
 package io.tidemark.runtime.system;
 
 import io.tidemark.runtime.Cpus;
-import io.tidemark.runtime.Crowd;
 import io.tidemark.runtime.Linux;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -26,19 +25,16 @@ final class RightOfWay implements AutoCloseable {
 
   private final Thread thread =
       Thread.ofPlatform().name("right-of-way").daemon().unstarted(this::run);
-  private final Crowd crowd;
+  private final int leastNiceness;
   private final LongSupplier heavyNanos;
-  private int nodeCpus;
 
-  /** Takes the heavy threads, and their CPU time. */
-  RightOfWay(Crowd crowd, LongSupplier heavyNanos) {
-    this.crowd = crowd;
+  /** Takes the smallest step by which heavy threads lower their priority, and their CPU time. */
+  RightOfWay(int leastNiceness, LongSupplier heavyNanos) {
+    this.leastNiceness = leastNiceness;
     this.heavyNanos = heavyNanos;
   }
 
-  /** Starts for a node that may count on so many CPUs. */
-  void start(int cpus) {
-    nodeCpus = cpus;
+  void start() {
     thread.start();
   }
 
@@ -82,9 +78,7 @@ final class RightOfWay implements AutoCloseable {
   }
 
   /** Asks Linux for the threads, since those that a heavy one starts inherit its class. */
-  private void sweep(boolean idleClass) throws IOException {
-    // All threads of that class have equal shares, so bulk work must give way by itself.
-    crowd.setRoom(idleClass ? nodeCpus : Crowd.UNLIMITED);
+  private static void sweep(boolean idleClass) throws IOException {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       int usual = Linux.niceness(Linux.THIS_THREAD);
       for (Path thread : threads) {
@@ -97,13 +91,12 @@ final class RightOfWay implements AutoCloseable {
   }
 
   /** Any thread may enter the class, so one that is not needed tries the way back. */
-  private static boolean mayLeaveIdleClass() {
+  private boolean mayLeaveIdleClass() {
     return CompletableFuture.supplyAsync(
             () ->
                 Linux.setIdleClass(Linux.THIS_THREAD, true)
                     && Linux.setIdleClass(Linux.THIS_THREAD, false),
-            trial ->
-                Thread.ofPlatform().daemon().start(Linux.yielding(Priority.LANE.niceness, trial)))
+            trial -> Thread.ofPlatform().daemon().start(Linux.yielding(leastNiceness, trial)))
         .join();
   }
 }

@@ -1,7 +1,6 @@
 package io.tidemark.runtime.system;
 
 import io.tidemark.runtime.Clock;
-import io.tidemark.runtime.Crowd;
 import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
@@ -28,6 +27,10 @@ import org.slf4j.LoggerFactory;
 public final class SystemPlatform implements Platform, AutoCloseable {
   /** The process's exit status after {@link #halt}: EX_SOFTWARE. */
   public static final int HALT_STATUS = 70;
+
+  // A third and a sixth of the usual share of the CPU: enough to yield, not to starve.
+  private static final int LANE_NICENESS = 5;
+  private static final int BULK_NICENESS = 8;
 
   private static final Logger LOG = LoggerFactory.getLogger(SystemPlatform.class);
 
@@ -70,9 +73,8 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   private final SecureRandom seeds = new SecureRandom();
   private final Queue<ThreadLoop> loops = new ConcurrentLinkedQueue<>();
   private final Queue<Supplier<CompletableFuture<String>>> probes = new ConcurrentLinkedQueue<>();
-  private final Crowd crowd = new Crowd();
   private final RightOfWay rightOfWay =
-      new RightOfWay(crowd, () -> loops.stream().mapToLong(ThreadLoop::heavyNanos).sum());
+      new RightOfWay(LANE_NICENESS, () -> loops.stream().mapToLong(ThreadLoop::heavyNanos).sum());
   private final Consumer<Throwable> onHalt;
   private final DataFolder folder;
   private final NettyNetwork network;
@@ -133,29 +135,30 @@ public final class SystemPlatform implements Platform, AutoCloseable {
 
   @Override
   public Loop newLoop(String name) {
-    return add(new ThreadLoop(name, this::halt));
+    return newLoop(name, 0);
   }
 
-  private Loop add(ThreadLoop loop) {
+  private Loop newLoop(String name, int niceness) {
+    var loop = new ThreadLoop(name, niceness, this::halt);
     loops.add(loop);
     return loop;
   }
 
   @Override
   public Loop newLaneLoop(String name) {
-    return add(new ThreadLoop(name, Priority.LANE, crowd, this::halt));
+    return newLoop(name, LANE_NICENESS);
   }
 
   @Override
   public Loop newBulkLoop(String name) {
-    return add(new ThreadLoop(name, Priority.BULK, crowd, this::halt));
+    return newLoop(name, BULK_NICENESS);
   }
 
   /**
    * From now on, heavy work gets only the CPU time that is left over, as long as that is enough.
    */
-  public void putQueriesFirst(int cpus) {
-    rightOfWay.start(cpus);
+  public void putQueriesFirst() {
+    rightOfWay.start();
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.tidemark.runtime.system;
 
 import io.tidemark.runtime.Codec;
-import io.tidemark.runtime.Crowd;
 import io.tidemark.runtime.Linux;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.TimeSlice;
@@ -26,7 +25,6 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final PriorityQueue<Timer> timers = new PriorityQueue<>();
   private final Consumer<Throwable> onFailure;
-  private final Crowd crowd;
   private final Thread thread;
   private final AtomicBoolean started = new AtomicBoolean();
   private long timersAdded;
@@ -35,20 +33,17 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   /** The first task that throws ends the thread and is reported to {@code onFailure}. */
   public ThreadLoop(String name, Consumer<Throwable> onFailure) {
-    this(name, Priority.USUAL, new Crowd(), onFailure);
+    this(name, 0, onFailure);
   }
 
-  /** Makes a loop that belongs to the crowd while it has work. */
-  ThreadLoop(String name, Priority priority, Crowd crowd, Consumer<Throwable> onFailure) {
+  /** With a positive niceness, makes a loop for heavy work, which lets other threads go first. */
+  ThreadLoop(String name, int niceness, Consumer<Throwable> onFailure) {
     this.onFailure = onFailure;
-    this.crowd = crowd;
     thread =
-        priority == Priority.USUAL
-            ? new Thread(null, this::run, name, Codec.STACK_BYTES)
-            : new TimeSlice.HeavyThread(
-                Linux.yielding(priority.niceness, this::run),
-                name,
-                priority == Priority.BULK ? crowd : null);
+        niceness > 0
+            ? new TimeSlice.HeavyThread(
+                Linux.yielding(niceness, this::run), name, Codec.STACK_BYTES)
+            : new Thread(null, this::run, name, Codec.STACK_BYTES);
     thread.setDaemon(true);
   }
 
@@ -91,7 +86,6 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   }
 
   private void run() {
-    crowd.join();
     try {
       while (!closed) {
         long nanosToNextTimer = queueDueTimers();
@@ -106,8 +100,6 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     } catch (Throwable failure) {
       closed = true;
       onFailure.accept(failure);
-    } finally {
-      crowd.leave();
     }
   }
 
@@ -126,9 +118,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private void sleep(long nanos) {
     idle = true;
     if (tasks.isEmpty()) {
-      crowd.leave();
       LockSupport.parkNanos(nanos);
-      crowd.join();
     }
     idle = false;
   }

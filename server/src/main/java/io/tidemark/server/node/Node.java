@@ -75,7 +75,7 @@ public final class Node implements AutoCloseable {
                   config.credentials() == null ? null : config.credentials().security(),
                   StandardConnectors::validate));
       if (gateway.isPresent() && config.roles().contains(Role.WORKER)) {
-        platform.putQueriesFirst(config.lanes());
+        platform.putQueriesFirst();
       }
       HttpPort.Sql sql =
           client.map(cluster -> new HttpPort.Sql(cluster, config.sqlAddress())).orElse(null);

@@ -1,6 +1,5 @@
 package io.tidemark.storage.shard;
 
-import io.tidemark.runtime.TimeSlice;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.format.Output;
 import io.tidemark.storage.segment.RecordWriter;
@@ -60,7 +59,6 @@ final class VersionWriter {
   }
 
   private boolean writePage(Table table, Scan scan, RecordWriter records) {
-    TimeSlice.standAside();
     long ticket = tables.beginRead(epochs.getLast());
     try {
       History history = table.history;
