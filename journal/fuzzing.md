@@ -40,8 +40,8 @@ up to 1.2 s, and 100 kB did not end within the run's 150 s. One such event would
 
 **Found by reading.** Invalid UTF-8 in an array or in an Avro map's key became U+FFFD. The 8 bytes of `1e131071` take 54 kB, so a
 small array could fill the heap. My first fix bounded exponents, which refused a literal that our own tests use and
-still left a gigabyte for a large array. An array, or a message's parameters, now have a budget. Numerics
-written as literals in SQL have none beyond the statement's limits.
+still left a gigabyte for a large array. An array, or a message's parameters, now have a budget. Literals
+in SQL count against the statement's length as they are written out.
 
 **Sequences.** `session` has no reference for what a conversation means. Comparing whole exchanges with PostgreSQL
 [found more](reading-the-specifications.md#the-postgresql-protocol) than its 1.7 million inputs.

@@ -124,6 +124,14 @@ class RefusalTest {
   }
 
   @Test
+  void constantsCountAsTheyAreWrittenOut() {
+    assertThat(stateOf("select 1" + ", 1e131071".repeat(200)))
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    assertThat(stateOf("select 1" + ", '1e131071'::numeric".repeat(200)))
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+  }
+
+  @Test
   void hugeTextIsRefused() {
     assertThat(stateOf("select '" + "x".repeat(17 << 20) + "'"))
         .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);

@@ -7,6 +7,7 @@ import io.tidemark.expression.Signature;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.SessionFunctions;
+import io.tidemark.sql.syntax.Limits;
 import io.tidemark.types.CatalogType;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlState;
@@ -17,6 +18,7 @@ import java.util.List;
 /** Applies the rules of {@link Functions}, and infers the types of parameters on the way. */
 public final class Typing {
   private final Parameters parameters;
+  private long addedCharacters;
 
   Typing(Parameters parameters) {
     this.parameters = parameters;
@@ -107,7 +109,19 @@ public final class Typing {
         value instanceof Expr.Parameter parameter && isOpen(parameter)
             ? parameters.infer(parameter.index(), withoutModifiers(type))
             : value;
-    return Functions.cast(typed, type, context);
+    Expr converted = Functions.cast(typed, type, context);
+    // The 8 characters of 1e131071 are written out.
+    addedCharacters += Math.max(0, literalLength(converted) - literalLength(value));
+    if (addedCharacters > Limits.CHARACTERS) {
+      throw Limits.tooLarge(Limits.CHARACTERS, "characters with its constants written out");
+    }
+    return converted;
+  }
+
+  private static int literalLength(Expr value) {
+    return value instanceof Expr.Literal literal && literal.text() != null
+        ? literal.text().length()
+        : 0;
   }
 
   private static SqlType withoutModifiers(SqlType type) {

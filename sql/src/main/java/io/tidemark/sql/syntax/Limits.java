@@ -5,7 +5,7 @@ import io.tidemark.types.SqlState;
 
 /** How large a statement may be. Every later step recurses, so these also bound its stack. */
 public final class Limits {
-  static final int CHARACTERS = 16 << 20;
+  public static final int CHARACTERS = 16 << 20;
   static final int TOKENS = 500_000;
   static final int BRACKET_DEPTH = 64;
 

@@ -122,7 +122,7 @@ public final class ExpressionBinder {
       case TypecastContext cast -> cast(() -> bind(cast.value()), cast.value(), cast.type());
       case PrefixContext prefix ->
           Shapes.signedNumber(prefix)
-              .map(ExpressionBinder::number)
+              .map(this::number)
               .orElseGet(() -> typing.call(prefix.operator.getText(), bind(prefix.value())));
       case InfixContext infix ->
           binding
@@ -190,8 +190,8 @@ public final class ExpressionBinder {
     return new Expr.Literal(text, SqlType.UNKNOWN);
   }
 
-  private static Expr number(String text) {
-    return Typing.literal(text, NumberLiterals.typeOf(text));
+  private Expr number(String text) {
+    return typing.implicit(quoted(text), NumberLiterals.typeOf(text));
   }
 
   private Expr interval(IntervalLiteralContext interval) {
