@@ -52,12 +52,14 @@ public final class Testbed implements AutoCloseable {
     if (!startsKafka && !options.gateways.isEmpty()) {
       return;
     }
+    // A scenario may double the nodes.
+    int nodePorts = PORTS_PER_PROCESS * 2 * options.nodes;
     int port =
         options.basePort > 0
             ? options.basePort
-            : FreePorts.range(PORTS_PER_PROCESS * (options.nodes + 1));
+            : FreePorts.range(nodePorts + PORTS_PER_PROCESS);
     if (startsKafka) {
-      int kafkaPort = port + PORTS_PER_PROCESS * options.nodes + 1;
+      int kafkaPort = port + nodePorts + 1;
       Map<String, String> settings =
           Map.of(
               "num.network.threads", "6",

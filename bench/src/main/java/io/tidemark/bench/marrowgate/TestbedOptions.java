@@ -42,7 +42,7 @@ public final class TestbedOptions {
 
   @Option(
       names = "--base-port",
-      description = "The first of 10 ports for each node, and 10 for Kafka. Default: free ones.")
+      description = "The first of 20 ports for each node, and 10 for Kafka. Default: free ones.")
   int basePort;
 
   @Option(
