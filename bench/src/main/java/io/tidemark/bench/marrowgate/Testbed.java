@@ -55,9 +55,7 @@ public final class Testbed implements AutoCloseable {
     // A scenario may double the nodes.
     int nodePorts = PORTS_PER_PROCESS * 2 * options.nodes;
     int port =
-        options.basePort > 0
-            ? options.basePort
-            : FreePorts.range(nodePorts + PORTS_PER_PROCESS);
+        options.basePort > 0 ? options.basePort : FreePorts.range(nodePorts + PORTS_PER_PROCESS);
     if (startsKafka) {
       int kafkaPort = port + nodePorts + 1;
       Map<String, String> settings =
