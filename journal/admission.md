@@ -1,6 +1,6 @@
 # Refusing queries, and what a query costs
 
-All runs here shared a 32-core machine whose load was 100 to 200. CPU times are inflated by that, and latencies say little.
+The runs before [the spike](#a-spike-at-the-standard-load) shared a 32-core machine whose load was 100 to 200. CPU times are inflated by that, and latencies say little.
 Each figure is one run.
 
 ## When to refuse
@@ -26,7 +26,8 @@ answers, and the gateway refuses before it sends. The thirds, fifths and sixths 
 
 **A refusal is not far cheaper than an answer.** It skips parameters, the epoch, the plan and all exceptions. But in a profile
 of the main job the send alone was 35% of the gateway's time, and the receive comes on top. So refusing at best about
-doubles what a gateway can take, and the admitted share stops at a quarter: below that it would mostly refuse.
+doubles what a gateway can take, and the admitted share stops at an eighth, which is still more than the normal
+rate in a tenfold spike.
 
 ## The hot path
 
@@ -51,5 +52,29 @@ The gain is 6 to 7%, and more for each answered query. That is within this machi
 design budgets. I took 1 ms rather than 2, since a query's p99 is to be 10 ms.
 
 **Not tried.** io_uring would save entries into the kernel, but the profile has the send's time in TCP and in waking the
-reader, which stay. Looking up a batch's keys together could touch at most the 15 to 19% that look-ups take. Sending a
-batch's remote reads as one message per worker should help a gateway without copies during a spike.
+reader, which stay. Looking up a batch's keys together could touch at most the 15 to 19% that look-ups take.
+
+## A spike at the standard load
+
+300,000 queries a second on three gateways of four CPUs, one run each. The ranges are over the gateways.
+
+| | Worst lag | p99 of answers | Answered a second | Scans that ran |
+| --- | --- | --- | --- | --- |
+| Before (f0154f2) | 2.10 s | 578 to 1,884 ms | 261,000 | 15 of 20 |
+| **With the three changes below** (9933440) | 1.48 s | 38 to 46 ms | 186,000 | 9 of 20 |
+
+**Page faults.** The first five seconds made the p99; later ones had 25 to 125 ms. I suspected that the first refusal had
+thrown away compiled code. A recording showed that it had, but only 1.7 s in. In the first second the loops spent 215 of their 218 CPU
+ticks in the kernel, on 92,000 page faults: allocation had risen to 2 GB a second, and ZGC took heap that it had never
+touched. A node that is only a gateway now touches its heap when it starts, which took 1.5 s for 3 GB. Nodes that are also workers do not, since
+their restart is part of a recovery, so a spike can still find them so.
+
+**Rounds.** The share fell by ticks, and with rounds of 100 ms the first refusal came after 1.7 s. It now falls by time.
+Once a loop refuses, it keeps its rounds within 5 ms rather than 7, which trades answers for latency.
+
+**Scans.** The lag swung between 0.4 and 2.1 s for as long as scans ran, and stayed near 0.4 s under the same queries
+afterwards. They gave way at 1 s, by when the next epochs were late too. They now give way at 0.5 s.
+
+**Refusals without overload.** Gateways on two CPUs, whose loops were under a third busy, refused queries at the normal
+load, and one such refusal ended a run of `reprocess`. Other work held the CPUs, and what gathered meanwhile looked like a
+long round. A round that mostly waited may now take 30 ms (c9dc9f2), and without a surge of queries the patience is 3 s (e413f56).

@@ -28,12 +28,53 @@ throughput from levelling them.
 | **Half of its load** (702e002) | No change of generation. |
 
 After a handover, whoever inherits trailing partitions is fully busy for some seconds, and looks like the
-next bottleneck. Judging mild differences would need loads over half a minute, and every handover risks
-the second between commits that a replay is allowed. So a cluster of unequal machines still runs at
-about the pace of its slowest.
+next bottleneck. So relief is only for large differences.
 
 A build fills the lanes on purpose, and once had a healthy worker relieved. Relief now needs live events
 to be waiting.
+
+## Levelling in a backlog
+
+That left unequal machines at the pace of the slowest. In a replay one worker's lanes were 88% busy, one's 77% and
+four at about 50%. Levelling (48daa8e) avoids the ten generations in three ways. It ignores the first 4 s of a
+generation. It sets all weights at once, scaled to the median worker, so they can rise as well as fall. And it
+watches twice as long after each change.
+
+| Replay of 200 million events, same machines | Drained in | On top of the live load | Longest gap | Levellings |
+| --- | --- | --- | --- | --- |
+| Relief only (f0154f2) | 104 s | 1.96M/s | 1.10 s | |
+| **With levelling**, and epochs a tenth shorter (9933440) | 92 s | 2.22M/s | 1.22 s | 3 |
+
+I had predicted 45% more in all from the loads, and got 7%. The loads were level for a while, at 65 to 90%, but the
+slowest machine was another one 15 s later. Copies and point reads do not follow a weight either.
+It stops at 16 members, beyond which a worker has too few partitions for its load to show its speed.
+
+## A slow disk
+
+One worker's disk is capped at 10 MiB and 100 operations a second.
+
+| Rule | Result |
+| --- | --- |
+| Only the lanes' load counts (f0154f2) | Never relieved, since all lanes idled. The cluster took in 0.3 to 1.1 million of 1.5 million events a second, until Kafka deleted what it had not read. |
+| The time spent in fsync counts as load (b0f0b78) | Relieved in about 12 s, and twice more, down to 7 copies. It then looked idle, got its work back, and stalled commits for 3 s. |
+| **One step to a token share, kept for 10 minutes and then twice as long** (4f5b471) | Relieved within 8 s, and left there. |
+
+I had assumed that a disk's load is proportional to its copies. A throttled disk is instant below its cap, so nothing
+but a new trial shows whether it has recovered. The worker is also left out of commits for 15 s, or they would
+wait for it until its copies had moved. Its shards have two copies meanwhile.
+
+## When several workers are slow
+
+One run had two machines that were two to three times slower than the rest on and off, then the slow disk, a restart, and a
+worker at a quarter of its speed. The lag stayed above 2 s for 150 s, and reached 13.6 s. Balancing made it worse:
+
+| What went wrong | Change |
+| --- | --- |
+| Relieved workers idle, which lowered the others' mean load, so each healthy worker was relieved in turn. | The mean is by weight (213db07). |
+| A weight below 20 gave up nearly all copies, and three workers ended up with 230 each. | Only a slow disk does (213db07). |
+| Of several workers that an overdue epoch waited for, the first by name was dropped. | The busiest is (213db07). |
+| Relief waited 20 s for another worker's copies to stop moving. | It no longer waits (46f3b43). |
+| All six weights ended below 40. | The highest is scaled back to 100 (46f3b43). |
 
 ## Hot keys and shards
 
