@@ -46,7 +46,7 @@ class BalanceTest {
     report(NEWCOMER, 0.3, Map.of());
 
     assertThat(inherited.copyWeight(NEWCOMER)).isEqualTo(100);
-    assertThat(inherited.copyWeight(FIRST)).isLessThan(100);
+    assertThat(inherited.copyWeight(FIRST)).isEqualTo(30);
   }
 
   @Test
