@@ -4,7 +4,7 @@
 
 A speed claim against Flink means something only if Flink's own experts would accept the setup.
 `bin/tidemark bench flink` and `bench nexmark --flink` fill Kafka first, and then let each engine
-work through that backlog on the same CPUs. Each first runs the job for up to 10 seconds and throws
+work through that backlog on the same CPUs. Each first runs the job for 10 to 30 seconds and throws
 it away. The figure is events per CPU second of the engine's processes.
 
 Flink 2.2.1 checkpoints every second to local files and discards its output, so **its answers are not
@@ -47,49 +47,85 @@ was of the same kind, and ran only the Nexmark comparison below, on other cores.
 | 5 | 304,700 | 90,800 | 4,000 | 3.36 |
 | 6 | 385,100 | 92,600 | none | 4.16 |
 
-No mini-batches is the default, by a narrow margin.
+No mini-batches is the default, by a narrow margin. [performance.md](../docs/performance.md#against-flink) has today's
+figures. Its first run gave 3.96 and the others 5.89 and 5.64. The back office beside it was slowest in that run too. We suspect the first
+touch of a new virtual machine's memory, but took no profile there.
 
 ## Nexmark
 
-These are single runs of 5 million events on 8 cores, with two phases and mini-batches of 50,000. One
-phase with batches of 4,000 was tried on q4, q9 and q16 on the busy machine, and was no better. The
-changelog is the default because heap state alone missed up to half its checkpoints there.
+Flink runs with two phases and mini-batches of 50,000. One phase with batches of 4,000 was no better on q4, q9 and q16.
 
-| query | Tidemark | Flink, changelog | Flink, heap alone | ratio to the better |
+### The first comparison: 1.67
+
+Single runs of 5 million events on 8 cores at 4517b0c. Each figure is the ratio to Flink's better run.
+
+| q4 | q5 | q6 | q7 | q8 | q9 | q11 | q15 | q16 | q17 | q18 | q19 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2.52 | 1.32 | 1.93 | 2.29 | 1.17 | cut off | 2.52 | 1.81 | 1.23 | 2.43 | 1.16 | 1.03 |
+
+### After [storing fewer bytes](fewer-stored-bytes.md), with 15 seconds of warm-up
+
+Commit c11ff42, 10 million events on 4 cores, five runs at a time on a 32-core AMD EPYC. Each run has a new cluster and
+a new seed. Figures are thousands of events per CPU second, Tidemark's and then Flink's.
+
+| query | beside Flink with the changelog | beside Flink on the heap alone | the lower ratio |
+| --- | --- | --- | --- |
+| q4 | 287 / 123 | 258 / 92 | 2.33 |
+| q5 | 496 / 193 | 447 / 164 | 2.57 |
+| q6 | 215 / 114 | 352 / 82 | 1.89 |
+| q7 | 864 / 136 | 914 / 123 | 6.35 |
+| q8 | 89 / 79 | 111 / 82; 111 / 80 without mini-batches | 1.12 |
+| q9 | 131 / 91 | 110 / 66 | 1.44 |
+| q11 | 455 / 120 | 529 / 179 | 2.95 |
+| q15 | 717 / 307 | 631 / 315 | 2.01 |
+| q16 | 328 / 148 | 326 / 127 | 2.21 |
+| q17 | 696 / 239 | 738 / 235 | 2.91 |
+| q18 | 292 / 149 | 250 / 122 | 1.95 |
+| q19 | 267 / 122 | 280 / 99 | 2.19 |
+
+The geometric mean is 2.27. With 30 seconds of warm-up, four runs at a time, and five times the events for q8, it is 2.94.
+
+### Why it is not 3
+
+Profiles of warm-up and run together, on 4 or 6 cores with 8 or 15 seconds of warm-up, in percent of all nodes' CPU time:
+
+| query | compiler | reading Kafka, and all before the exchange | the leader's operators and puts | replicas' puts | log and compaction |
+| --- | --- | --- | --- | --- | --- |
+| q4 | 35 | 21 | 14 | 6 | 5 |
+| q5 | 39 | 23 | 7 | 6 | 6 |
+| q8 | 44 | 12 | 6 | 6 | 4 |
+| q9 | 19 | 11 | 19 | 14 | 13 |
+| q16 | 25 | 18 | 25 | 8 | 4 |
+| q19 | 8 | 26 | 13 | 12 | 11 |
+
+- Each of three processes compiles the same code, and still does so after 30 seconds. A run of 10 million events lasts 4 to 15.
+- q9 must keep every bid, because a later auction may have the same id and other dates. Clearing new pages for those
+  rows is 14% of its time.
+- Flink's windows in q5, q7, q8 and q11 emit once and forget. Ours stay, so that late events correct them. Flink's q5 and q7
+  also keep one row where several tie.
+- No other design was built after these profiles, in which no operator's own code exceeds a fifth.
+
+## The back office
+
+`peer/scripts/backoffice.sql` lists what is rewritten in Flink's favour. Every run that was started:
+
+| the main job's events; cores | Tidemark | Flink | its state | its checkpoints / seconds |
 | --- | --- | --- | --- | --- |
-| q4 | 253,800 | 100,700 | 92,600 | 2.52 |
-| q5 | 230,300 | 139,300 | 174,700 | 1.32 |
-| q6 | 194,000 | 100,600 | 97,200 | 1.93 |
-| q7 | 312,300 | 136,300 | cut off | 2.29 |
-| q8 | 40,800 | 27,700 | 34,900 | 1.17 |
-| q9 | 59,300 | cut off | cut off | |
-| q11 | 388,800 | 101,100 | 154,100 | 2.52 |
-| q15 | 415,900 | 228,900 | 230,300 | 1.81 |
-| q16 | 163,200 | 125,600 | 132,100 | 1.23 |
-| q17 | 416,700 | 171,500 | 165,600 | 2.43 |
-| q18 | 160,400 | 123,400 | 138,600 | 1.16 |
-| q19 | 117,500 | 113,700 | 108,800 | 1.03 |
+| 5 million; 5 | 169,100 | 27,000 | heap | 18 / 47 |
+| the same backlog | | stopped unfinished after 4 minutes | RocksDB | one took 168 s |
+| 8 million; 8; three runs | 99,600 to 198,900 | 21,600 to 27,000 | heap | 18 to 20 / 48 to 60 |
+| 20 million; 5; profiled | 200,600 | stopped with its 15 GiB full, after 88 s of full collections | heap | one took 25 s |
+| 100 million; 7 | stopped: Kafka and three nodes had nearly filled a machine with 32 GiB and 24 GB of disk | not reached | | |
+| 100 million; 5; 10 GiB a node | 173,500 | not run | | |
 
-The geometric mean of the eleven ratios is 1.67. On the busy machine q9 gave 99,000 against 68,600.
-
-These runs are too short, at 2 to 13 seconds. Each cluster ran only two queries, and q17 reached
-1,415,000 on the busy machine as a cluster's seventeenth query, so compiling is probably a large part of
-these costs, for both engines. Flink's q5 and q7 keep one row where several tie.
-
-## What the comparison changed
-
-A top-N over a stream stored all its input. Keeping only the leaders (37e5b8a) took q7 from 142,000 to
-301,000, q9 from 53,000 to 91,000, q18 from 117,000 to 209,000 and q19 from 114,000 to 122,000, on the
-busy machine and with a longer warm-up afterwards. Joins still store every bid, in three copies.
+The catalog and the payments come on top: 22.1 and 19.8 million in the last run, where 4517b0c did 105,700. Two things flatter these figures.
+Short histories have few payments, since those follow their orders by up to a minute. And filling Kafka with 100 million
+events took five minutes, so payments were already expiring from `card_velocity`, which was empty when it was checked. The smaller runs checked it with rows.
 
 ## Wrong guesses
 
 - We took mini-batches for a certain gain. With heap state and keys that seldom repeat they are none.
 - The changelog gives up on an upload after one second, which a busy disk exceeds. That failed a run,
   so the limit is now a minute.
-
-## The back office
-
-It has no script for Flink. Tidemark alone, at 4517b0c on 12 cores of the busy machine with 10 GiB a
-node, took in 100 million events of the main job, 22.1 million of the catalog and 19.8 million
-payments in 203 seconds. That is 105,700 events per CPU second, and all nine tables were right.
+- We expected the new operators to give well over 3 on Nexmark, from runs in which one cluster took all queries in turn. There q17 did
+  1,667,000 as the tenth query, but about 700,000 as the first in the runs above. Flink gets a new process for each query, so only the latter compares.

@@ -51,6 +51,11 @@ so no losing code had to be removed.
 - A queue, whose first rows are always the ones to go, drains any fixed reserve at a steady rate. So
   the reserve doubles with each rescan, up to 4,096 rows, and shrinks again on each tightening.
 
+## Many shards
+
+With 4,096 shards, each shard's first hundred rows are all sellers, and all their changes went to one shard. Above 512 shards the
+candidates therefore pass one more filter, in the square root of the shards (de502ab).
+
 ## Not built
 
 A threshold shared by all shards would cut the 36,000 rows to a few hundred. When it proves too
@@ -59,4 +64,4 @@ tight, though, the shards must be asked again within the epoch, and that adds st
 ## Input that never retracts
 
 A partitioned top-N over a stream needs only its leaders, since a row that has lost its place cannot
-win it back. `AppendedTopN` stores just those. [flink-peer.md](flink-peer.md) has the figures.
+win it back. `AppendedTopN` stores just those. [fewer-stored-bytes.md](fewer-stored-bytes.md) has the figures.
