@@ -12,8 +12,11 @@ final class PressureGauge {
   /** Half of the promised freshness, so that queries give way before the promise is broken. */
   private static final long BEHIND_MILLIS = 1000;
 
-  /** Scans can wait, and the lag goes on rising for a while after they have begun to. */
-  private static final long SCANS_YIELD_MILLIS = 500;
+  /**
+   * Scans can wait, and the lag goes on rising for a while after they have begun to. A healthy lag
+   * reads as up to half a second, since brokers are asked for their ends only five times a second.
+   */
+  private static final long SCANS_YIELD_MILLIS = 750;
 
   private static final long BEHIND_FOR_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long STRAINED_FOR_NANOS = Duration.ofMillis(10).toNanos();
