@@ -67,6 +67,10 @@ final class Balance {
   private final Loads loads = new Loads();
   private final Levelling levelling = new Levelling();
   private final SlowDisks slowDisks;
+
+  /** Keeps a node whose speed comes and goes from taking its copies back over and over. */
+  private final Probation relieved;
+
   private boolean backlog;
 
   /** Since when each node that warms up has been a member with its present weight. */
@@ -78,6 +82,7 @@ final class Balance {
   Balance(Clock clock, Workers workers, Placement placement) {
     this.clock = clock;
     this.workers = workers;
+    relieved = new Probation(clock, Duration.ofNanos(RESTORE_AFTER_NANOS), Duration.ofMinutes(8));
     slowDisks = new SlowDisks(clock, workers);
     placement
         .members()
@@ -137,6 +142,7 @@ final class Balance {
     }
     strained.forEach(
         node -> reweigh(node, (int) (weight(node) * loads.beside(node) / loads.of(node)), false));
+    strained.forEach(node -> relieved.imposeOnce(node, standing(node).incarnation));
     rescale(sample.keySet());
     hotShards.clear();
     hotShards.putAll(reportedHot(placement));
@@ -157,8 +163,15 @@ final class Balance {
   /** Gives the members of a backlog weights that match their speeds, and says if any changed. */
   boolean level() {
     Map<NodeId, Integer> level = levelling.propose(this::weight, SHEDS_COPIES);
-    level.forEach((node, weight) -> reweigh(node, weight, false));
-    return !level.isEmpty();
+    boolean changed = false;
+    for (Map.Entry<NodeId, Integer> each : level.entrySet()) {
+      int old = weight(each.getKey());
+      if (each.getValue() < old || (each.getValue() > old && mayRise(each.getKey()))) {
+        reweigh(each.getKey(), each.getValue(), false);
+        changed = true;
+      }
+    }
+    return changed;
   }
 
   /** Raises the weights of nodes that have room, in a backlog only newcomers', and returns one. */
@@ -174,7 +187,7 @@ final class Balance {
         if (members.contains(node) && hasWarmed(node, generationNanos) && hasRoom) {
           weight *= WARMING_STEP;
         }
-      } else if (generationNanos > RESTORE_AFTER_NANOS && !backlog && !slowDisks.isSlow(node)) {
+      } else if (generationNanos > RESTORE_AFTER_NANOS && !backlog && mayRise(node)) {
         weight = levelWeight(standing.weight, loads.of(node), others);
       }
       if (standing.weight < Member.FULL_WEIGHT && weight > standing.weight) {
@@ -227,6 +240,10 @@ final class Balance {
       standings.put(node, known);
     }
     return known;
+  }
+
+  private boolean mayRise(NodeId node) {
+    return !slowDisks.isSlow(node) && !relieved.applies(node, standing(node).incarnation);
   }
 
   /** Keeps the highest weight full, or reliefs in turn would make every node shed its copies. */

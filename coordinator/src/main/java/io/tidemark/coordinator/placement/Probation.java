@@ -7,21 +7,21 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Keeps a node that held up commits from being relied on again at once. The wait doubles each time
+ * Keeps a node that held the others up from being relied on again at once. The wait doubles each time
  * that it does so again, or a sick node would stall the cluster over and over.
  */
 final class Probation {
-  private static final long FIRST_NANOS = Duration.ofSeconds(4).toNanos();
-  private static final long MOVE_NANOS = Duration.ofSeconds(15).toNanos();
-  private static final long LONGEST_NANOS = Duration.ofMinutes(2).toNanos();
-
   private final Clock clock;
+  private final long firstNanos;
+  private final long longestNanos;
   private final Map<NodeId, Term> terms = new HashMap<>();
 
   private record Term(long incarnation, long endNanos, long lengthNanos) {}
 
-  Probation(Clock clock) {
+  Probation(Clock clock, Duration first, Duration longest) {
     this.clock = clock;
+    firstNanos = first.toNanos();
+    longestNanos = longest.toNanos();
   }
 
   void impose(NodeId node, long incarnation) {
@@ -29,15 +29,21 @@ final class Probation {
     boolean relapse =
         last != null
             && last.incarnation == incarnation
-            && clock.nanos() - last.endNanos < 2 * last.lengthNanos + FIRST_NANOS;
+            && clock.nanos() - last.endNanos < 2 * last.lengthNanos + firstNanos;
     long length =
-        last != null && relapse ? Math.min(2 * last.lengthNanos, LONGEST_NANOS) : FIRST_NANOS;
+        last != null && relapse ? Math.min(2 * last.lengthNanos, longestNanos) : firstNanos;
     terms.put(node, new Term(incarnation, clock.nanos() + length, length));
   }
 
-  /** Leaves a node out for long enough that its copies can be given other homes. */
-  void imposeForMove(NodeId node, long incarnation) {
-    terms.put(node, new Term(incarnation, clock.nanos() + MOVE_NANOS, MOVE_NANOS));
+  void impose(NodeId node, long incarnation, Duration length) {
+    terms.put(node, new Term(incarnation, clock.nanos() + length.toNanos(), length.toNanos()));
+  }
+
+  /** Lets a term that is running stand as it is. */
+  void imposeOnce(NodeId node, long incarnation) {
+    if (!applies(node, incarnation)) {
+      impose(node, incarnation);
+    }
   }
 
   boolean applies(NodeId node, long incarnation) {

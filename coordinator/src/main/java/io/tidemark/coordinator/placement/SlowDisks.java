@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.placement;
 
-import io.tidemark.protocol.ToCoordinator.WorkerStatus;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
@@ -16,19 +15,16 @@ import java.util.Optional;
 final class SlowDisks {
   private static final double SATURATED = 0.8;
   private static final long LASTING_NANOS = Duration.ofSeconds(3).toNanos();
-  private static final long FIRST_TERM_NANOS = Duration.ofMinutes(10).toNanos();
-  private static final long LONGEST_TERM_NANOS = Duration.ofHours(3).toNanos();
 
   private final Clock clock;
   private final Workers workers;
   private final Map<NodeId, Long> saturatedSinceNanos = new HashMap<>();
-  private final Map<NodeId, Term> terms = new HashMap<>();
-
-  private record Term(long incarnation, long endNanos, long lengthNanos) {}
+  private final Probation probation;
 
   SlowDisks(Clock clock, Workers workers) {
     this.clock = clock;
     this.workers = workers;
+    probation = new Probation(clock, Duration.ofMinutes(10), Duration.ofHours(3));
   }
 
   /** Takes a sample of workers that are up, and returns one that has just proved slow. */
@@ -42,7 +38,7 @@ final class SlowDisks {
       } else if (clock.nanos() - saturatedSinceNanos.computeIfAbsent(node, _ -> clock.nanos())
           >= LASTING_NANOS) {
         saturatedSinceNanos.remove(node);
-        startTerm(node);
+        probation.imposeOnce(node, workers.status(node).incarnation());
         return Optional.of(node);
       }
     }
@@ -51,22 +47,7 @@ final class SlowDisks {
 
   /** Returns whether a worker's next trial is yet to come. A restart brings it forward. */
   boolean isSlow(NodeId node) {
-    Term term = terms.get(node);
-    return term != null
-        && term.incarnation == workers.status(node).incarnation()
-        && clock.nanos() - term.endNanos < 0;
-  }
-
-  private void startTerm(NodeId node) {
-    if (!isSlow(node)) {
-      WorkerStatus status = workers.status(node);
-      Term last = terms.get(node);
-      long length =
-          last == null || last.incarnation != status.incarnation()
-              ? FIRST_TERM_NANOS
-              : Math.min(2 * last.lengthNanos, LONGEST_TERM_NANOS);
-      terms.put(node, new Term(status.incarnation(), clock.nanos() + length, length));
-    }
+    return probation.applies(node, workers.status(node).incarnation());
   }
 
   private double syncing(NodeId node) {

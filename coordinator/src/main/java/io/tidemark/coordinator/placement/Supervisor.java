@@ -42,6 +42,9 @@ public final class Supervisor {
 
   private static final Duration CATCH_UP_GRACE = Duration.ofSeconds(20);
 
+  /** Long enough for a slow disk's copies to be given other homes. */
+  private static final Duration COPIES_MOVE = Duration.ofSeconds(15);
+
   private final Clock clock;
   private final Workers workers;
   private final Formation formation;
@@ -73,7 +76,7 @@ public final class Supervisor {
     this.workers = workers;
     this.formation = formation;
     this.leavers = leavers;
-    this.probation = new Probation(clock);
+    this.probation = new Probation(clock, Duration.ofSeconds(4), Duration.ofMinutes(2));
     this.balance = new Balance(clock, workers, placement);
     this.rehoming = new Rehoming(clock, workers, leavers, balance);
     this.startedNanos = clock.nanos();
@@ -159,7 +162,7 @@ public final class Supervisor {
     Optional<NodeId> slowDisk = balance.relieveDisk(placement, trailing);
     if (slowDisk.isPresent()) {
       // Until its copies had moved, every commit would still wait for that disk.
-      probation.imposeForMove(slowDisk.get(), incarnation(slowDisk.get()));
+      probation.impose(slowDisk.get(), incarnation(slowDisk.get()), COPIES_MOVE);
       return Optional.of("the disk of " + slowDisk.get() + " cannot keep up");
     }
     Optional<NodeId> relieved = balance.relieve(placement, generationNanos, trailing);

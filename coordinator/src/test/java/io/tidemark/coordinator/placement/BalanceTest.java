@@ -69,6 +69,8 @@ class BalanceTest {
     assertThat(balance.relieve(placement, SETTLED_NANOS, true)).contains(FIRST);
     assertThat(balance.cost(SHARD)).isEqualTo(10);
 
+    simulation.runFor(Duration.ofNanos(SETTLED_NANOS));
+    report(SECOND, 0.2, Map.of());
     report(FIRST, 0.05, Map.of());
     assertThat(balance.relieve(placement, 2 * SETTLED_NANOS, false)).isEmpty();
     assertThat(balance.restore(placement, 2 * SETTLED_NANOS)).contains(FIRST);
@@ -127,6 +129,22 @@ class BalanceTest {
     assertThat(balance.relieve(placement, 2 * SETTLED_NANOS, true)).contains(SECOND);
     assertThat(balance.copyWeight(FIRST)).isEqualTo(100);
     assertThat(balance.copyWeight(SECOND)).isEqualTo(100);
+  }
+
+  @Test
+  void aNodeThatRelapsesWaitsTwiceAsLongForItsWork() {
+    Placement placement = placement(FIRST, SECOND);
+    for (int round = 1; round <= 2; round++) {
+      report(FIRST, 1, Map.of());
+      report(SECOND, 0.3, Map.of());
+      assertThat(balance.relieve(placement, 2L * round * SETTLED_NANOS, true)).contains(FIRST);
+
+      simulation.runFor(Duration.ofSeconds(40));
+      report(FIRST, 0.01, Map.of());
+      report(SECOND, 0.3, Map.of());
+      assertThat(balance.relieve(placement, (2L * round + 1) * SETTLED_NANOS, false)).isEmpty();
+      assertThat(balance.restore(placement, SETTLED_NANOS).isPresent()).isEqualTo(round == 1);
+    }
   }
 
   @Test
