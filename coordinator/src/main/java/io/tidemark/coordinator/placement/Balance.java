@@ -166,8 +166,10 @@ final class Balance {
     boolean changed = false;
     for (Map.Entry<NodeId, Integer> each : level.entrySet()) {
       int old = weight(each.getKey());
-      if (each.getValue() < old || (each.getValue() > old && mayRise(each.getKey()))) {
-        reweigh(each.getKey(), each.getValue(), false);
+      // A node with few copies seems faster than it is, and a backlog is no time to fetch more.
+      int next = old < SHEDS_COPIES ? Math.min(each.getValue(), SHEDS_COPIES - 1) : each.getValue();
+      if (next < old || (next > old && mayRise(each.getKey()))) {
+        reweigh(each.getKey(), next, false);
         changed = true;
       }
     }

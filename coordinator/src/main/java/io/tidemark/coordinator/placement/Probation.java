@@ -7,8 +7,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Keeps a node that held the others up from being relied on again at once. The wait doubles each time
- * that it does so again, or a sick node would stall the cluster over and over.
+ * Keeps a node that held the others up from being relied on again at once. The wait doubles each
+ * time that it does so again, or a sick node would stall the cluster over and over.
  */
 final class Probation {
   private final Clock clock;
