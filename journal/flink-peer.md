@@ -98,12 +98,12 @@ Profiles of warm-up and run together, on 4 or 6 cores with 8 or 15 seconds of wa
 | q16 | 25 | 18 | 25 | 8 | 4 |
 | q19 | 8 | 26 | 13 | 12 | 11 |
 
-- Each of three processes compiles the same code, and still does so after 30 seconds. A run of 10 million events lasts 4 to 15.
+- Each of three processes compiles the same code, and a run of 10 million events lasts only 4 to 15 seconds.
 - q9 must keep every bid, because a later auction may have the same id and other dates. Clearing new pages for those
   rows is 14% of its time.
 - Flink's windows in q5, q7, q8 and q11 emit once and forget. Ours stay, so that late events correct them. Flink's q5 and q7
   also keep one row where several tie.
-- No other design was built after these profiles, in which no operator's own code exceeds a fifth.
+- No other design was built after these profiles, in which no operator exceeds a quarter.
 
 ## The back office
 

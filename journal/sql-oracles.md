@@ -17,6 +17,14 @@ materialized views, refreshed in order, so that a view on a view costs it one le
 | --- | --- | --- | --- | --- | --- | --- |
 | Tables only, seeds 2 to 401 (the test as in `e00de4a`) | 9,997 | 5,389 | 147,952 (69,401) | 400 / 140 | 3, too complex | 0 |
 | With a Kafka source, 90 seeds (`143e5ce`) | 2,250 | 798 | 33,300 (17,829) | 90 / 35 | 0 | 0 |
+| After the operators [stored fewer bytes](fewer-stored-bytes.md), seeds 1000 to 1399 (`66a1fa1`) | 10,048 | 3,667 | 148,454 (75,764) | 402 / 132 | 2, too complex | 0 |
+| After scans of aggregates changed, seeds 2000 to 2019 (`5c2c7ee`) | 500 | 181 | 7,400 (3,845) | 20 / 8 | 0 | 0 |
+
+Seeds 1088 and 1260 count twice. Each stopped when a restarting node found its port in use, on a machine that gives outgoing connections
+ports from the tests' range. They passed with that range reserved. In the last two rows the nodes ran without the optimising compiler, to save CPU time.
+
+These tables are too small for chunks and side tables. The `dataflow` module's test of the same name reaches those, against a naive
+evaluation. It passed 3,000 seeds at `5c2c7ee`.
 
 The first version had no source, and so never ran the operators for input that does not retract.
 A planted bug, a join that counts two equal new rows as one match, fails the first seed.
@@ -38,7 +46,8 @@ types and text must match that too. Cases marked as not for PostgreSQL are left 
 | `random/groupby`, 12 of 14 | 107,051 | 107,051 | 0 | 0 | 0 |
 | `random/select`, 12 of 127 | 109,148 | 109,148 | 0 | 0 | 0 |
 
-That is `-DrandomFiles=12`. The build runs the first 1,000 cases of one file of each suite.
+That is `-DrandomFiles=12`, with the same counts again at `66a1fa1`. At `5c2c7ee`, two files of each suite and all of `select1` to `select3`
+gave no wrong answer or refusal in 80,038 cases. The build runs the first 1,000 cases of one file of each suite.
 
 ## What was found
 
