@@ -63,7 +63,7 @@ A quarter of it holds on 32 cores, of which 20.6 are busy, so 128 cores should d
 load. Its cold nodes took in 6 to 14M events a second for the first 30 s and fell 25 s behind, and there was one rollback and two handovers. They then took in 21 to 39M a
 second over spans of 5 s, with all the queries, on 65 busy cores. At that pace the backlog needs minutes. The run was ended unchecked. The next should warm up for five minutes.
 
-## 200 nodes on one machine: a miss
+## 200 nodes on one machine
 
 | CPUs | events a second | start, s | result |
 | --- | --- | --- | --- |
@@ -71,6 +71,7 @@ second over spans of 5 s, with all the queries, on 65 busy cores. At that pace t
 | 8 | 20,000 | 54, 80, 86 | A p99 of 9.6 s in the first. The others fell behind, starting from the 100 s of events that came while the job was being defined. |
 | 8 | 2,000 and 10,000 | 55 to 85 | The six runs in the manual. One had a p99 within 2 s. |
 | 18, of which other work left 6 to 8 | 20,000 | 51 | Fell behind. Stopped unchecked. |
+| 20 | 10,000 | 30 | A p99 of 762 ms on 15 busy cores, all answers right (9d4e37b). The machine's other 12 CPUs were overloaded. |
 
 The cost is fixed: 7 cores are busy at 2,000 events a second and at 20,000. Longer epochs and a lower priority for workers did not close the gap, and the profile has no
 hot spot to remove. By the 0.09 cores a worker that the grid took above, 200 nodes need about 18 cores. Far fewer would need workers that share a process.
