@@ -73,7 +73,8 @@ their restart is part of a recovery, so a spike can still find them so.
 Once a loop refuses, it keeps its rounds within 5 ms rather than 7, which trades answers for latency.
 
 **Scans.** The lag swung between 0.4 and 2.1 s for as long as scans ran, and stayed near 0.4 s under the same queries
-afterwards. They gave way at 1 s, by when the next epochs were late too. They now give way at 0.5 s.
+afterwards. They gave way at 1 s, by when the next epochs were late too. In the second run they gave way at 0.5 s. That slowed
+the audit of a healthy cluster, so it is now 0.75 s, and scans also rest for working lanes (75f7818). The spike was not run again.
 
 **Refusals without overload.** Gateways on two CPUs, whose loops were under a third busy, refused queries at the normal
 load, and one such refusal ended a run of `reprocess`. Other work held the CPUs, and what gathered meanwhile looked like a

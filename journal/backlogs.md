@@ -39,6 +39,9 @@ cheaper reads and scans, so the rows do not isolate the window.
 | Three times the best recent epoch, shrinking by an eighth | 400 ms | 100M | 1.7 | 2.33 s | A lane with only one source left covered 4.5 s at once. The window jumped to 12 s, and all lanes filled their budgets together. |
 | **A running mean of twice an epoch's progress**, with the oldest source read first (87d9a2d) | 400 ms | 200M | 3.9 | 0.92 s | |
 
+The last row's rate has not been seen again. With TLS, on machines of which the slowest had half the speed of the others, two
+later runs gave [1.96 and 2.22 million](balancing.md#levelling-in-a-backlog). The slowest worker's CPUs were 90% used, so the window was not the limit.
+
 Three epochs' worth also let a quiet source run further ahead than the simulation allows. The window
 still doubles if it binds twice running, for sparse history.
 

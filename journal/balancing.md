@@ -75,6 +75,8 @@ worker at a quarter of its speed. The lag stayed above 2 s for 150 s, and reache
 | Of several workers that an overdue epoch waited for, the first by name was dropped. | The busiest is (213db07). |
 | Relief waited 20 s for another worker's copies to stop moving. | It no longer waits (46f3b43). |
 | All six weights ended below 40. | The highest is scaled back to 100 (46f3b43). |
+| Later, during one build, a machine got its copies back and lost them three times. | The wait doubles with each relapse (e721950). |
+| In a flood, levelling took a worker with few copies for a fast one, and gave it all back. | No copies come back during a backlog (b9f7708). |
 
 ## Hot keys and shards
 

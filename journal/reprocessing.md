@@ -37,7 +37,22 @@ Both runs with a kill pass 2 s. In the first I did not record when. I made the s
 there it was only from 1.2 to 1.3 s after the kill, which is the failover and not the build. A pin from
 before the build gave the same `top_sellers` afterwards both times.
 
-`time_left` extrapolates the last 10 s. At 5, 10, 15 and 20 s into the undisturbed build it said
+**At the standard load**, on the [machines of the overload runs](../docs/overload.md#figures), with 205 million orders of history:
+
+| commit | took | lag | how it ended |
+| --- | --- | --- | --- |
+| f0154f2 | about 45 s, by the workers' loads | at most 1.3 s in samples 5 s apart | A gateway on two CPUs [refused the reader](admission.md#a-spike-at-the-standard-load), which ended the run unchecked. |
+| 4f5b471 | 357 s | 3.9 s before any kill; freshness p99 4.5 s, at most 5.7 s | A worker and the leader were killed together, halfway and at the switch. No error and no mixed read, and the pin was unchanged. |
+
+In the second, two of the same machines had become much slower, and the lanes were 25 to 40% busy before the build rather than
+15 to 25%. Every lane gets the same budget of history, so the slowest set the pace, and live events trailed
+by about a second throughout. That held the build back, and had workers [relieved and their copies moved](balancing.md#when-several-workers-are-slow).
+The lag passed 2 s during those moves. A budget for each worker, from its own spare time, is what I would try next.
+
+A build yields for as long as live events gain ground, unless they trail by a minute (55ce8f3). It used to stop yielding after
+10 s, and after all nodes were killed during two builds the tables were fresh only after 63 s.
+
+`time_left` extrapolates the last 10 s. At 5, 10, 15 and 20 s into the undisturbed build on one machine it said
 135, 47, 15 and 4.5 s, when 23, 18, 13 and 8 s were left: the build was slow at first and then sped up.
 
 ## Dependents
