@@ -99,6 +99,8 @@ Profiles of warm-up and run together, on 4 or 6 cores with 8 or 15 seconds of wa
 | q19 | 8 | 26 | 13 | 12 | 11 |
 
 - Each of three processes compiles the same code, and a run of 10 million events lasts only 4 to 15 seconds.
+  With 60 seconds of warm-up on both sides, q5 did 1,011,000 against 291,000 (3.48, not 2.37) and then q16 788,000 against 171,000 (4.61, not 2.19).
+  That was one cluster on another machine of the same kind, and the other ten queries were not run so.
 - q9 must keep every bid, because a later auction may have the same id and other dates. Clearing new pages for those
   rows is 14% of its time.
 - Flink's windows in q5, q7, q8 and q11 emit once and forget. Ours stay, so that late events correct them. Flink's q5 and q7
