@@ -38,6 +38,9 @@ and got `72000` between two tables. No promise was broken, but a job that is rea
 | Let the benchmark renew its pins | Every user would have to do the same. |
 | **Keep a pin until a minute after a gateway last held its epoch** | Chosen. A running statement keeps those versions anyway, so this costs a minute. |
 
+On a real node, a pin that was read every 35 s was still there after 13 min 50 s and lapsed within a further 45 s, while an unread one was
+gone at 12 minutes. No machines could be had for a third run at the standard load.
+
 Gateways report what they hold with their heartbeats, so a pin that sees only quick point reads may still lapse at 12 minutes.
 
 While pins were scanned, the gateways refused 1.8% of the run's point queries, though the one that I looked at was at most 68% busy. In
@@ -47,4 +50,7 @@ I did not profile it, or measure it again at this load.
 ## Small stores
 
 The log may always hold 15 s of changes, which at the standard load is about 0.7 of the live rows. With fewer rows for the rate it is
-more, and the limits of two and three times do not hold. An early run with 1 million keys at 50,000 events a second reached 2.2 and 3.1.
+more, and the limits of two and three times do not hold. An early run with 1 million keys at 50,000 events a second reached 2.2 and 3.1, and
+the run at a tenth of the standard size 2.08 and 3.23. I expected the latter to scale with the standard load and pass. My guess is that
+its epochs combine fewer events into one changed row, so that 15 s of log weigh more; I did not check. A shorter floor would meet the limits there, for
+[more writing](eviction.md#a-floor-for-the-log) in every small store.
