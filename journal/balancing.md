@@ -78,6 +78,11 @@ worker at a quarter of its speed. The lag stayed above 2 s for 150 s, and reache
 | Later, during one build, a machine got its copies back and lost them three times. | The wait doubles with each relapse (e721950). |
 | In a flood, levelling took a worker with few copies for a fast one, and gave it all back. | No copies come back during a backlog (b9f7708). |
 
+With all of these, a worker at a quarter of its speed was borne within 18 s. But unsteady machines are not solved. A spike
+with a hot shard saw ten handovers in 160 s, and its last stale spell, 38 s after the spike, followed copies going back to a machine that
+then slowed down again. A flood of five minutes had 13 handovers, and gaps of up to 2.3 s between commits. Moving copies
+costs CPU on the very machines that lack it. I would next let a slow CPU keep its copies and lose its point reads instead.
+
 ## Hot keys and shards
 
 I expected these to need moves, and they need none at this load. Events are combined before the exchange,
