@@ -24,7 +24,7 @@ on 32 cores:
 | ZGC | 0.05 ms | 47 µs |
 
 G1's pauses are too rare here to reach the 99th percentile, and CPU is the scarcer thing. The gap in CPU is within this
-machine's noise, so the choice should be measured again under ingest: `TIDEMARK_JAVA_OPTS='-XX:-UseG1GC -XX:+UseZGC'`.
+machine's noise, and under ingest G1's pauses did reach it. Nodes of 4 GiB or more now use ZGC (66dc07c).
 
 ## Tiny nodes and the optimising compiler
 
