@@ -45,6 +45,8 @@ checks find when threads are preempted all the time. They say nothing about reco
 | c74e025 | the same | 5 | 1,000 | Right. | Freshness missed once, 10 s after the start. |
 | c74e025 | 3 nodes, 8 writers each | 8 | 5,000 | Right. | Ended early, unhealthy 60 s after a fault. |
 
+On 9246a55, ten runs on 8-core virtual machines kept every promise: 400 faults, 92 million events and 22 million checks.
+
 What they found in the engine:
 
 - Two writes on one gateway could get the same id, and each other's outcomes. It happened once in
@@ -69,12 +71,31 @@ in the checker's tests; no bug was planted in the engine for them. Runs before t
 | c11ff42 | 5 machines, TLS | 11 | 50,000 | Right. | Four gateways confirmed no write within 30 s; see below. |
 | db25b56 | 4 nodes of 300 MB on 6 cores, 300,000 keys | 6 | 15,000 | Right. | **Missed.** After `kill-all` the tables were fresh only 63 s after the restart, and two subscriptions trailed by over 2 s. |
 | fc58883 | 4 nodes in groups on 6 cores, TLS | 12 | 10,000 | Right. | Kept. |
+| 46f3b43 | 5 nodes in groups on 8 cores, TLS | 34 | 30,000 | Right. | Kept. |
 
 - A subscription that resumed from a pin could share a confirmation that was already under way, and so
   start before an epoch that another gateway had served 2 to 12 ms earlier. Its rows were right for
   its epoch. 09c6b29 fixes it.
 - In the run with small nodes, a backlog of 17 s drained at about 1.4 times the live rate while views were
-  built from Kafka's history. Whether the builds or the CPUs were the limit was not measured.
+  built from Kafka's history. Since 55ce8f3, builds wait while live events gain ground. The same
+  command on 39c005e, on another machine, was healthy 30 s after `kill-all`, but missed freshness between faults.
+
+### Why five machines missed their limits on 39c005e
+
+The same faults on other machines had kept freshness on c11ff42, with 312,000 requests against 183,000.
+To tell the build from the machines, both builds then ran on the later machines for 110 s, once each, with no faults:
+
+| build | epochs | requests | missed |
+| --- | --- | --- | --- |
+| c11ff42 | 802 | 42,648 | Freshness 99 times, late subscriptions 3 times |
+| 39c005e | 780 | 33,032 | Late subscriptions 9 times |
+
+So the older build does not keep its limits there either. One machine was much busier than the others and lost about 4% of
+its time to its host. The newer build answered 23% fewer requests; one pair of runs cannot say whether that is its fault.
+The older one also began two more subscriptions too early, one of them without four confirmed writes. No run since the fix has shown that.
+
+On separate machines the faults followed a fixed schedule, and two came before the cluster was healthy. The
+limit of 60 s then fails although it could not be tested. Such a schedule should wait for health, as `check local` does.
 
 ## Wrong guesses
 
