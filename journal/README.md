@@ -1,37 +1,77 @@
 # Journal
 
 One file for each key design decision: the problem, the options with their numbers, the choice, and
-what went wrong. Begin with [the starting points](starting-points.md).
+what went wrong.
 
-- [Refusing queries, and what a query costs](admission.md)
-- [Aggregates under retraction, and their errors](aggregates-under-retraction.md)
-- [Bounding epochs, and cutting a backlog by time](backlogs.md)
-- [The baseline, and progress against it](baseline.md)
-- [Combining before the exchange](combining-before-the-exchange.md)
+## Foundations
+
+- [Starting points: what we take from barrier snapshots and epoch-versioned storage](starting-points.md)
 - [Committing an epoch, and recovering from a failure](commit-and-recovery.md)
-- [Eviction](eviction.md)
-- [The fault checker](fault-checker.md)
-- [Giving Flink its best chance](flink-peer.md)
-- [How a gateway runs sessions](gateway-sessions.md)
-- [An index is a hidden view](indexes.md)
-- [Decoding JSON](json-decoding.md)
-- [Reading Kafka](kafka-reading.md)
-- [The launcher's builds and JVM options](launcher.md)
-- [Model checking](model-checking.md)
-- [Who writes to a socket](network.md)
-- [Exact numerics at the speed of longs](numerics.md)
-- [Keeping joins, top-N and expiry out of ordered tables](ordered-tables.md)
-- [How queries reach their rows](query-paths.md)
 - [The Raft library: MicroRaft, not Ratis](raft-library.md)
-- [Recovery times](recovery-times.md)
-- [Reprocessing inside live epochs](reprocessing.md)
 - [The restart rule](restart-rule.md)
 - [Keeping epochs rising across gateways](rising-epochs.md)
-- [The shard store](shard-store.md)
-- [The SQL front end](sql-frontend.md)
-- [SQL oracles](sql-oracles.md)
-- [Starting points: what we take from barrier snapshots and epoch-versioned storage](starting-points.md)
-- [An aggregate's state as the view's table](state-as-the-table.md)
-- [Top-N when the leaders are the hottest rows](top-n.md)
+- [Changing the coordinators](changing-coordinators.md)
+- [Recovery times](recovery-times.md)
+- [Who writes to a socket](network.md)
+- [How long an epoch is](epoch-length.md)
 - [How users' writes run](user-writes.md)
+
+## Storage
+
+- [The shard store](shard-store.md)
+- [An aggregate's state as the view's table](state-as-the-table.md)
+- [Eviction](eviction.md)
+- [Keeping a node within `--memory`](memory-budget.md)
+- [Long pins](archives.md)
+- [Each copy compacts for itself](who-compacts.md)
+- [Reading fsync and rename against the manual](fsync.md)
+- [Backup and restore](backup.md)
+
+## SQL and views
+
+- [The SQL front end](sql-frontend.md)
+- [Exact numerics at the speed of longs](numerics.md)
+- [Combining before the exchange](combining-before-the-exchange.md)
+- [Aggregates under retraction, and their errors](aggregates-under-retraction.md)
+- [Top-N when the leaders are the hottest rows](top-n.md)
+- [Keeping joins, top-N and expiry out of ordered tables](ordered-tables.md)
+- [Operators that store fewer keys and bytes](fewer-stored-bytes.md)
 - [Views in a small heap](views-in-a-small-heap.md)
+- [An index is a hidden view](indexes.md)
+- [Reprocessing inside live epochs](reprocessing.md)
+
+## Input
+
+- [Reading Kafka](kafka-reading.md)
+- [Decoding JSON](json-decoding.md)
+- [Avro by way of JSON, and logging in to brokers](avro.md)
+- [Which record of an upsert key wins](upsert-order.md)
+- [CSV and JSON as people write them](untidy-input.md)
+
+## Serving
+
+- [How a gateway runs sessions](gateway-sessions.md)
+- [How queries reach their rows](query-paths.md)
+- [The slowest queries and events of the main job](tail-latency.md)
+- [Refusing queries, and what a query costs](admission.md)
+- [Where a subscription's changes come from](subscriptions.md)
+- [A catalog that the ordinary planner reads](catalog-tables.md)
+- [Credentials, users and TLS](security.md)
+- [The launcher's builds and JVM options](launcher.md)
+
+## Load and scale
+
+- [Bounding epochs, and cutting a backlog by time](backlogs.md)
+- [Moving work off a slow or hot worker](balancing.md)
+- [Placing copies, and moving them under load](placement.md)
+- [From 4 workers to 1,000](scaling.md)
+
+## Checking and measuring
+
+- [The fault checker](fault-checker.md)
+- [Model checking](model-checking.md)
+- [SQL oracles](sql-oracles.md)
+- [Fuzzing the parsers](fuzzing.md)
+- [Reading our code against what it relies on](reading-the-specifications.md)
+- [The baseline, and progress against it](baseline.md)
+- [Giving Flink its best chance](flink-peer.md)

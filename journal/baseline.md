@@ -1,10 +1,10 @@
 # The baseline, and progress against it
 
 The tag `baseline` is commit 10dff1a. It is the first on which the benchmark ran the main job from Kafka, on three
-processes, with every answer right. The goal is 2.5M events and 50,000 queries a second on 8 cores. It is not met.
+processes, with every answer right. The goal is 2.5M events and 50,000 queries a second on 8 cores.
 
-Every run here is `bin/tidemark bench marrowgate`, and short. The one run of 15 minutes has no baseline beside it.
-[Performance](../docs/performance.md) gives the method.
+Every run here is `bin/tidemark bench marrowgate`, and short. They are the steps on the way.
+[Performance](../docs/performance.md) gives the method and the latest comparison.
 
 ## The first run
 
@@ -93,3 +93,10 @@ A CPU profile from the time of d646874, at 1.5M events and 30,000 queries a seco
 | Epoch confirmation and heartbeats | 5.9% |
 | JIT compiler | 5.3% |
 | Scans | 4.6% |
+
+## Two machines that disagree
+
+Commit 39c005e takes 2.16 CPU seconds per million events on one 32-core EPYC machine, and 3.15 to 3.66 on another, where it does not
+keep up. We first feared a regression in the last commits, and the 15-minute run on the first machine ruled that out. The kernels differ (7.3 and 6.18),
+and so may the processors' generations and their neighbours. We did not profile on the second. Only the comparison in turn on one machine says what the code gained: 36% less CPU time
+at the median, with all queries answered.
