@@ -111,13 +111,18 @@ public final class Testbed implements AutoCloseable {
 
   public Usage engineUsage() {
     List<LocalCluster.Member> members = cluster == null ? List.of() : cluster.members();
-    Usage now = Usage.of(pids(), members.stream().map(LocalCluster.Member::dataDir).toList());
-    pids().forEach(pid -> spent.merge(pid, Usage.of(List.of(pid), List.of()), Testbed::later));
+    long memoryBytes = 0;
+    for (long pid : pids()) {
+      Usage now = Usage.of(List.of(pid), List.of());
+      memoryBytes += now.memoryBytes();
+      spent.merge(pid, now, Testbed::later);
+    }
     return new Usage(
         spent.values().stream().mapToDouble(Usage::cpuSeconds).sum(),
-        now.memoryBytes(),
+        memoryBytes,
         spent.values().stream().mapToLong(Usage::writtenBytes).sum(),
-        now.diskBytes());
+        Usage.of(List.of(), members.stream().map(LocalCluster.Member::dataDir).toList())
+            .diskBytes());
   }
 
   /** Returns the most memory that any one node has had resident, mapped files included. */

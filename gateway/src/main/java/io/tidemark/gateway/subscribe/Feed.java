@@ -10,7 +10,6 @@ import io.tidemark.types.text.TextFormat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -213,10 +212,10 @@ final class Feed {
         at.result() == null
             ? null
             : Update.of(at.result(), at.epoch(), at.query().types(), all.usedBytes);
-    for (Iterator<Joiner> waiting = joiners.keySet().iterator(); waiting.hasNext(); ) {
-      Joiner joiner = waiting.next();
-      if (joiner.epoch().epoch() > at.epoch().epoch()
-          || joiners.getOrDefault(joiner, round) >= round) {
+    for (var waiting = joiners.entrySet().iterator(); waiting.hasNext(); ) {
+      Map.Entry<Joiner, Long> cameInRound = waiting.next();
+      Joiner joiner = cameInRound.getKey();
+      if (joiner.epoch().epoch() > at.epoch().epoch() || cameInRound.getValue() >= round) {
         continue;
       }
       waiting.remove();

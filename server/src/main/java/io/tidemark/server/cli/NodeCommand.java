@@ -11,7 +11,6 @@ import io.tidemark.server.local.CommandFailure;
 import io.tidemark.server.node.Node;
 import io.tidemark.server.node.NodeConfig;
 import io.tidemark.types.NodeId;
-import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.Map;
@@ -243,8 +242,7 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private static void checkIsLoopback(HostAndPort address) {
-    InetAddress host = address.resolve().getAddress();
-    if (host == null || !host.isLoopbackAddress()) {
+    if (!address.isLoopback()) {
       throw new CommandFailure(
           "%s is not a loopback address, so this node needs --credentials. The command \"tidemark credentials\" creates them."
               .formatted(address));
