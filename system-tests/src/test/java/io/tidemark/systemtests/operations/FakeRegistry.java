@@ -3,6 +3,7 @@ package io.tidemark.systemtests.operations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import java.io.ByteArrayOutputStream;
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.SSLContext;
 import org.apache.avro.Schema;
@@ -20,40 +22,57 @@ import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.io.EncoderFactory;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The two calls of a schema registry that readers make, behind TLS and a password. */
-final class FakeRegistry implements AutoCloseable {
-  private final HttpsServer server;
-  private final String authorization;
+/** The two calls of a schema registry that readers make. */
+public final class FakeRegistry implements AutoCloseable {
+  private static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+  private final HttpServer server;
+  private final @Nullable String authorization;
   private final List<String> schemas = new CopyOnWriteArrayList<>();
   volatile boolean down;
 
-  FakeRegistry(SSLContext tls, String login) throws IOException {
-    authorization = "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8));
-    server = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.setHttpsConfigurator(new HttpsConfigurator(tls));
-    server.createContext("/", this::serve);
+  /** Starts a registry with no TLS and no password. */
+  public FakeRegistry() throws IOException {
+    authorization = null;
+    server = HttpServer.create(ANY_PORT, 0, "/", this::serve);
     server.start();
   }
 
-  String url() {
-    return "https://localhost:" + server.getAddress().getPort();
+  FakeRegistry(SSLContext tls, String login) throws IOException {
+    authorization = "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8));
+    HttpsServer secured = HttpsServer.create(ANY_PORT, 0, "/", this::serve);
+    secured.setHttpsConfigurator(new HttpsConfigurator(tls));
+    server = secured;
+    server.start();
+  }
+
+  public String url() {
+    String scheme = server instanceof HttpsServer ? "https" : "http";
+    return scheme + "://localhost:" + server.getAddress().getPort();
+  }
+
+  /** Returns the id of a schema, which is registered if it is new. */
+  public int register(String schemaText) {
+    if (!schemas.contains(schemaText)) {
+      schemas.add(schemaText);
+    }
+    return schemas.indexOf(schemaText);
   }
 
   /**
    * Registers the schema, and has Avro's own writer encode a value that is given in Avro's JSON.
    */
   byte[] encode(String schemaText, String value) throws IOException {
-    if (!schemas.contains(schemaText)) {
-      schemas.add(schemaText);
-    }
     Schema schema = new Schema.Parser().parse(schemaText);
     Object datum =
         new GenericDatumReader<>(schema)
             .read(null, DecoderFactory.get().jsonDecoder(schema, value));
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    bytes.write(ByteBuffer.allocate(5).putInt(1, schemas.indexOf(schemaText)).array());
+    bytes.write(ByteBuffer.allocate(5).putInt(1, register(schemaText)).array());
     new GenericDatumWriter<>(schema)
         .write(datum, EncoderFactory.get().directBinaryEncoder(bytes, null));
     return bytes.toByteArray();
@@ -66,7 +85,8 @@ final class FakeRegistry implements AutoCloseable {
 
   private void serve(HttpExchange exchange) throws IOException {
     String last = exchange.getRequestURI().getPath().replaceAll(".*/", "");
-    if (down || !authorization.equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
+    if (down
+        || !Objects.equals(authorization, exchange.getRequestHeaders().getFirst("Authorization"))) {
       answer(exchange, down ? 503 : 401, Map.of());
     } else if (last.equals("types")) {
       answer(exchange, 200, List.of("AVRO"));
