@@ -1,6 +1,5 @@
 package io.tidemark.server.http;
 
-import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -10,12 +9,12 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Base64;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Matcher;
@@ -26,22 +25,33 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The console's files, and its one call. That runs SQL as an ordinary client of the node's gateway,
- * so the console has no rights and checks no password of its own.
+ * The console's files, and its calls. Those run SQL as an ordinary client of the node's gateway, so
+ * the console has no rights and checks no password of its own.
  */
 final class Console {
-  private static final int MAX_SQL_BYTES = 1 << 20;
   private static final int MAX_ROWS = 1000;
   private static final int MAX_RESULT_BYTES = 4 << 20;
-  private static final int TIMEOUT_SECONDS = 300;
   private static final int MAX_CALLS = 8;
   private static final Pattern BASIC = Pattern.compile("Basic ([A-Za-z0-9+/]{2,2000}={0,2})");
 
-  private final InetSocketAddress gateway;
-  private final boolean secure;
-  private final Semaphore calls = new Semaphore(MAX_CALLS);
+  /** A kind of call. Each has its own places, so long statements never keep the overview out. */
+  enum Call {
+    OVERVIEW(5),
+    STATEMENT(300);
 
-  Console(InetSocketAddress gateway, boolean secure) {
+    private final int timeoutSeconds;
+
+    Call(int timeoutSeconds) {
+      this.timeoutSeconds = timeoutSeconds;
+    }
+  }
+
+  private final HttpPort.Sql gateway;
+  private final boolean secure;
+  private final Map<Call, Semaphore> places =
+      Map.of(Call.OVERVIEW, new Semaphore(MAX_CALLS), Call.STATEMENT, new Semaphore(MAX_CALLS));
+
+  Console(HttpPort.Sql gateway, boolean secure) {
     this.gateway = gateway;
     this.secure = secure;
   }
@@ -52,29 +62,43 @@ final class Console {
     }
   }
 
-  /** Another site's page cannot send the header, so it is needed even where any password does. */
-  Reply run(String authorization, InputStream body) throws IOException {
-    Optional<String[]> login = login(authorization);
+  /**
+   * Runs the request's SQL in a session of its own, and cancels it if the browser hangs up. Another
+   * site's page cannot send the login's header, so it is needed even where any password does.
+   */
+  Reply run(Call call, Request request) {
+    Optional<String[]> login = login(request.authorization());
     if (login.isEmpty()) {
       return Reply.text(HTTP_UNAUTHORIZED, "send a user and a password by basic authentication");
     }
-    byte[] sql = body.readNBytes(MAX_SQL_BYTES + 1);
-    if (sql.length > MAX_SQL_BYTES) {
-      return Reply.text(HTTP_ENTITY_TOO_LARGE, "the console takes at most 1 MiB of SQL");
-    }
-    if (!calls.tryAcquire()) {
+    Semaphore free = requireNonNull(places.get(call));
+    if (!free.tryAcquire()) {
       return Reply.text(HTTP_UNAVAILABLE, "the console is running too many statements; try again");
     }
-    ObjectNode answer = JsonMapper.shared().createObjectNode();
+    ObjectNode answer =
+        JsonMapper.shared().createObjectNode().put("node", gateway.node().toString());
     try (Connection connection = connect(login.get()[0], login.get()[1]);
         Statement statement = connection.createStatement()) {
-      execute(statement, new String(sql, UTF_8), answer.putArray("results"));
+      WholeScript.check(request.body());
+      statement.setQueryTimeout(call.timeoutSeconds);
+      var _ = request.abandoned().thenRunAsync(() -> cancel(statement), Thread::startVirtualThread);
+      if (!request.abandoned().isDone()) {
+        execute(statement, request.body(), answer.putArray("results"));
+      }
     } catch (SQLException e) {
       answer.put("sqlstate", e.getSQLState()).put("error", e.getMessage());
     } finally {
-      calls.release();
+      free.release();
     }
     return new Reply(HTTP_OK, "application/json", JsonMapper.shared().writeValueAsBytes(answer));
+  }
+
+  private static void cancel(Statement statement) {
+    try {
+      statement.cancel();
+    } catch (SQLException _) {
+      // The statement has ended by itself.
+    }
   }
 
   private static Optional<String[]> login(String authorization) {
@@ -87,12 +111,12 @@ final class Console {
 
   private Connection connect(String user, String password) throws SQLException {
     InetAddress host =
-        gateway.getAddress().isAnyLocalAddress()
+        gateway.address().getAddress().isAnyLocalAddress()
             ? InetAddress.getLoopbackAddress()
-            : gateway.getAddress();
+            : gateway.address().getAddress();
     PGSimpleDataSource source = new PGSimpleDataSource();
     source.setServerNames(new String[] {host.getHostAddress()});
-    source.setPortNumbers(new int[] {gateway.getPort()});
+    source.setPortNumbers(new int[] {gateway.address().getPort()});
     source.setDatabaseName("tidemark");
     source.setSslMode(secure ? "require" : "disable");
     source.setMaxResultBuffer(Integer.toString(MAX_RESULT_BYTES));
@@ -102,8 +126,9 @@ final class Console {
   private static void execute(Statement statement, String sql, ArrayNode results)
       throws SQLException {
     statement.setEscapeProcessing(false);
+    // The driver has sent the zone of this machine, which is not the user's.
+    statement.execute("SET TIME ZONE 'UTC'");
     statement.setMaxRows(MAX_ROWS + 1);
-    statement.setQueryTimeout(TIMEOUT_SECONDS);
     for (boolean hasRows = statement.execute(sql);
         hasRows || statement.getLargeUpdateCount() >= 0;
         hasRows = statement.getMoreResults()) {

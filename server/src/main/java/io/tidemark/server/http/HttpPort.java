@@ -5,21 +5,15 @@ import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
 import io.tidemark.client.Cluster;
 import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.server.credentials.Credentials;
+import io.tidemark.types.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
-import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -28,19 +22,14 @@ public final class HttpPort implements AutoCloseable {
   private static final Pattern LOOPBACK =
       Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
 
-  static {
-    System.setProperty("jdk.httpserver.maxConnections", "256");
-    System.setProperty("sun.net.httpserver.maxReqTime", "10");
-  }
-
-  private final HttpServer server;
+  private final HttpListener listener;
   private final Probes probes;
   private final Metrics metrics;
   private final @Nullable Console console;
   private final @Nullable String metricsToken;
 
   /** The gateway of the same node. */
-  public record Sql(Cluster cluster, InetSocketAddress address) {}
+  public record Sql(NodeId node, Cluster cluster, InetSocketAddress address) {}
 
   /**
    * Starts listening.
@@ -55,59 +44,27 @@ public final class HttpPort implements AutoCloseable {
     Cluster cluster = sql == null ? null : sql.cluster();
     probes = new Probes(platform, cluster);
     metrics = new Metrics(probes, cluster);
-    console = sql == null ? null : new Console(sql.address(), credentials != null);
+    console = sql == null ? null : new Console(sql, credentials != null);
     metricsToken = credentials == null ? null : credentials.metricsToken();
-    try {
-      server =
-          credentials == null ? HttpServer.create(address, 0) : secureServer(address, credentials);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot serve HTTP on " + address + ": " + e.getMessage(), e);
-    }
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.createContext("/", this::serve);
-    server.start();
+    listener =
+        new HttpListener(address, credentials == null ? null : credentials.https(), this::replyTo);
   }
 
   @Override
   public void close() {
-    server.stop(0);
+    listener.close();
   }
 
-  private static HttpServer secureServer(InetSocketAddress address, Credentials credentials)
-      throws IOException {
-    HttpsServer secure = HttpsServer.create(address, 0);
-    secure.setHttpsConfigurator(new HttpsConfigurator(credentials.https()));
-    return secure;
-  }
-
-  private void serve(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      Reply reply = replyTo(exchange);
-      Headers headers = exchange.getResponseHeaders();
-      headers.set("Content-Type", reply.type());
-      headers.set(
-          "Content-Security-Policy",
-          "default-src 'self'; frame-ancestors 'none'; form-action 'none'");
-      headers.set("X-Content-Type-Options", "nosniff");
-      headers.set("Cache-Control", "no-store");
-      exchange.sendResponseHeaders(reply.status(), reply.body().length);
-      exchange.getResponseBody().write(reply.body());
-    }
-  }
-
-  private Reply replyTo(HttpExchange exchange) throws IOException {
-    Headers headers = exchange.getRequestHeaders();
-    String authorization = requireNonNullElse(headers.getFirst("Authorization"), "");
+  private Reply replyTo(Request request) throws IOException {
     // Otherwise any web page could point its own name at 127.0.0.1, and run SQL here.
-    if (metricsToken == null
-        && !LOOPBACK.matcher(requireNonNullElse(headers.getFirst("Host"), "")).matches()) {
+    if (metricsToken == null && !LOOPBACK.matcher(request.host()).matches()) {
       return Reply.text(HTTP_FORBIDDEN, "a node without credentials answers only as localhost");
     }
-    return switch (exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath()) {
+    return switch (request.method() + " " + request.path()) {
       case "GET /health" -> probes.health();
       case "GET /ready" -> probes.readiness();
       case "GET /metrics" ->
-          maySeeMetrics(authorization)
+          maySeeMetrics(request.authorization())
               ? metrics.scrape()
               : Reply.text(HTTP_UNAUTHORIZED, "send metrics.token as a bearer token");
       case String _ when console == null ->
@@ -116,7 +73,8 @@ public final class HttpPort implements AutoCloseable {
       case "GET /console.js" -> Console.file("console.js", "text/javascript");
       case "GET /graph.js" -> Console.file("graph.js", "text/javascript");
       case "GET /console.css" -> Console.file("console.css", "text/css");
-      case "POST /sql" -> requireNonNull(console).run(authorization, exchange.getRequestBody());
+      case "POST /overview" -> requireNonNull(console).run(Console.Call.OVERVIEW, request);
+      case "POST /sql" -> requireNonNull(console).run(Console.Call.STATEMENT, request);
       default -> Reply.text(HTTP_NOT_FOUND, "not found");
     };
   }

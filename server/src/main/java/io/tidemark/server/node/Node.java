@@ -78,7 +78,9 @@ public final class Node implements AutoCloseable {
         platform.putQueriesFirst();
       }
       HttpPort.Sql sql =
-          client.map(cluster -> new HttpPort.Sql(cluster, config.sqlAddress())).orElse(null);
+          client
+              .map(cluster -> new HttpPort.Sql(config.name(), cluster, config.sqlAddress()))
+              .orElse(null);
       return new Node(
           platform,
           attendance,

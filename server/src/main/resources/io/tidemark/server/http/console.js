@@ -1,8 +1,10 @@
 // Polls the system tables. Whatever comes from the cluster enters the page only as textContent.
 
-import {drawGraph, seconds} from './graph.js';
+import {drawGraph, seconds, STALE_SECONDS} from './graph.js';
 
 const REFRESH_MILLIS = 1000;
+const OUTDATED_MILLIS = 2500;
+const TIMEOUT_MILLIS = 6000;
 const RATE_SAMPLES = 5;
 // Refused by the gateway, or by the driver for want of a password.
 const LOGIN_STATES = ['28P01', '28000', '08004'];
@@ -22,16 +24,19 @@ const OVERVIEW = `
   COMMIT`;
 
 const byId = id => document.getElementById(id);
-let login = {user: 'tidemark', password: ''};
-let samples = [];
+const FIGURES = ['epoch', 'staleness', 'rate', 'lag', 'holder'];
+const TABLES = ['nodes', 'sources', 'builds', 'pins'];
 
-async function run(sql) {
-  const secret = String.fromCodePoint(...new TextEncoder().encode(`${login.user}:${login.password}`));
+/** The current login, and all that is remembered for it. It is null while nobody is logged in. */
+let session = null;
+
+async function run(path, sql, {user, password}, signal) {
+  const secret = String.fromCodePoint(...new TextEncoder().encode(`${user}:${password}`));
   try {
-    const response = await fetch('sql', {method: 'POST', headers: {Authorization: `Basic ${btoa(secret)}`}, body: sql});
-    return response.ok ? await response.json() : {error: await response.text()};
+    const response = await fetch(path, {method: 'POST', headers: {Authorization: `Basic ${btoa(secret)}`}, body: sql, signal});
+    return response.ok ? await response.json() : {error: await response.text() || response.statusText};
   } catch {
-    return {error: 'This node does not answer.'};
+    return {error: 'This node does not answer.', unanswered: true};
   }
 }
 
@@ -58,9 +63,24 @@ function describeHolder({node, shard, operator}) {
 }
 
 function eventsPerSecond(now) {
-  samples = [...samples.slice(-RATE_SAMPLES), now];
+  const samples = session.samples = [...session.samples.slice(-RATE_SAMPLES), now];
   const span = now.time - samples[0].time;
   return span > 0 ? Math.max(0, Math.round((now.events - samples[0].events) / span)).toLocaleString() : '…';
+}
+
+function eventsWaiting(sources) {
+  return sources.some(source => source.error !== null || (source.lag_events === null && source.state === 'running'))
+    ? 'unknown'
+    : sources.reduce((sum, source) => sum + Number(source.lag_events), 0).toLocaleString();
+}
+
+function troublesOf(nodes, sources, views) {
+  const stale = views.filter(view => view.staleness > STALE_SECONDS).map(view => view.name);
+  return [
+    ...nodes.filter(({state}) => state !== 'up').map(({name, state, detail}) => `Node ${name} is ${state}. ${detail ?? ''}`),
+    ...sources.filter(({error}) => error !== null).map(({name, state, error}) => `Source ${name} is ${state}: ${error}`),
+    ...stale.length ? [`These views trail by more than ${STALE_SECONDS} s: ${stale.join(', ')}`] : [],
+  ];
 }
 
 function showOverview([now, relations, dependencies, holders, nodes, sources, builds, pins]) {
@@ -70,7 +90,7 @@ function showOverview([now, relations, dependencies, holders, nodes, sources, bu
     epoch: objects(now)[0].epoch,
     staleness: ages.length ? seconds(ages.includes(null) ? null : Math.max(...ages)) : 'no views',
     rate: eventsPerSecond(objects(now)[0]),
-    lag: objects(sources).reduce((sum, source) => sum + Number(source.lag_events), 0).toLocaleString(),
+    lag: eventsWaiting(objects(sources)),
     holder: objects(holders).slice(0, 1).map(describeHolder)[0] ?? 'nobody',
   };
   Object.entries(figures).forEach(([id, text]) => byId(id).textContent = text);
@@ -78,21 +98,74 @@ function showOverview([now, relations, dependencies, holders, nodes, sources, bu
   for (const [id, result] of Object.entries({nodes, sources, builds, pins})) {
     byId(id).replaceChildren(result.rows.length ? table(result, '') : element('p', 'None', 'note'));
   }
+  session.troubles = troublesOf(objects(nodes), objects(sources), views);
+  session.shownAt = Date.now();
 }
 
-async function refresh() {
-  const {results, sqlstate, error} = await run(OVERVIEW);
-  const needsLogin = LOGIN_STATES.includes(sqlstate);
-  byId('login').hidden = !needsLogin;
-  byId('dashboard').hidden = needsLogin;
-  byId('who').textContent = needsLogin ? '' : login.user;
-  byId('trouble').textContent = needsLogin && !login.password ? '' : error ?? '';
-  if (!error) {
-    showOverview(results.filter(result => result.columns));
+function showTroubles(lines) {
+  const text = lines.join('\n');
+  // Writing the same text again would make a screen reader repeat it, and end a selection.
+  if (byId('trouble').textContent !== text) {
+    byId('trouble').textContent = text;
   }
-  if (!needsLogin) {
-    setTimeout(refresh, REFRESH_MILLIS);
+}
+
+/** Says what is wrong. It runs on a timer of its own, since a frozen node ends no request. */
+function showState() {
+  if (!session) {
+    return;
   }
+  const age = Date.now() - session.shownAt;
+  const outdated = age > OUTDATED_MILLIS;
+  byId('dashboard').classList.toggle('outdated', outdated);
+  showTroubles(outdated
+    ? [`These figures are stale: they are ${Math.round(age / 1000)} s old. ${session.error ?? 'This node does not answer.'}`]
+    : [session.error ?? [], session.troubles].flat());
+}
+
+/** Ends the session, and takes all that its user typed or saw off the page. */
+function logOut(reason) {
+  session?.ended.abort();
+  session = null;
+  [...FIGURES, ...TABLES, 'graph', 'results', 'who'].forEach(id => byId(id).replaceChildren());
+  byId('sql').value = '';
+  showRunning(false);
+  showLogin(true);
+  showTroubles([reason]);
+}
+
+function showLogin(shown) {
+  byId('login').hidden = !shown;
+  byId('dashboard').hidden = byId('logout').hidden = shown;
+}
+
+/** Polls until the session ends. The login form stays until the gateway has accepted the user. */
+async function logIn(user, password) {
+  session?.ended.abort();
+  const mine = session = {user, password, ended: new AbortController(), samples: [], troubles: []};
+  while (session === mine) {
+    const signal = AbortSignal.any([mine.ended.signal, AbortSignal.timeout(TIMEOUT_MILLIS)]);
+    const {results, node, sqlstate, error} = await run('overview', OVERVIEW, mine, signal);
+    if (session !== mine) {
+      return;
+    }
+    if (LOGIN_STATES.includes(sqlstate)) {
+      return logOut(password ? error : '');
+    }
+    mine.error = error;
+    if (!error) {
+      showOverview(results.filter(result => result.columns));
+      byId('who').textContent = `${user} on ${node}`;
+      showLogin(false);
+    }
+    showState();
+    await new Promise(resolve => setTimeout(resolve, REFRESH_MILLIS));
+  }
+}
+
+function showRunning(running) {
+  byId('run').disabled = running;
+  byId('cancel').hidden = !running;
 }
 
 function describeResult(result) {
@@ -105,19 +178,32 @@ function describeResult(result) {
 
 byId('login').addEventListener('submit', event => {
   event.preventDefault();
-  login = {user: byId('user').value, password: byId('password').value};
+  logIn(byId('user').value, byId('password').value);
   byId('password').value = '';
-  refresh();
 });
+
+byId('logout').addEventListener('click', () => logOut(''));
 
 byId('query').addEventListener('submit', async event => {
   event.preventDefault();
-  byId('run').disabled = true;
-  const {results, sqlstate, error} = await run(byId('sql').value);
-  const failure = () => element('p', sqlstate ? `${error} (${sqlstate})` : error, 'error');
-  byId('results').replaceChildren(...(error ? [failure()] : results.flatMap(describeResult)));
-  byId('run').disabled = false;
+  const mine = session;
+  // The node cancels a statement whose request is dropped.
+  const cancelled = mine.statement = new AbortController();
+  showRunning(true);
+  byId('results').replaceChildren();
+  const {results, sqlstate, error, unanswered} =
+    await run('sql', byId('sql').value, mine, AbortSignal.any([mine.ended.signal, cancelled.signal]));
+  if (session !== mine) {
+    return;
+  }
+  const reason = cancelled.signal.aborted ? 'Cancelled.' : error;
+  const failure = unanswered ? `${reason} A change may have taken effect, so check before you run it again.`
+    : sqlstate ? `${error} (${sqlstate})` : error;
+  byId('results').replaceChildren(...(error ? [element('p', failure, 'error')] : results.flatMap(describeResult)));
+  showRunning(false);
 });
+
+byId('cancel').addEventListener('click', () => session.statement.abort());
 
 byId('sql').addEventListener('keydown', event => {
   if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) {
@@ -125,4 +211,5 @@ byId('sql').addEventListener('keydown', event => {
   }
 });
 
-refresh();
+setInterval(showState, REFRESH_MILLIS / 2);
+logIn('tidemark', '');

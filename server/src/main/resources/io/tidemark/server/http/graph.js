@@ -2,10 +2,10 @@
 
 const WIDTH = 230;
 const HEIGHT = 44;
-const COLUMN = WIDTH + 110;
-const ROW = HEIGHT + 10;
+const GAP = 110;
+const MARGIN = 10;
 const NAME_LENGTH = 26;
-const STALE_SECONDS = 2;
+export const STALE_SECONDS = 2;
 
 function add(parent, tag, attributes = {}, text = '') {
   const element = document.createElementNS(parent.namespaceURI, tag);
@@ -18,30 +18,62 @@ export function seconds(value) {
   return value === null ? 'unknown' : `${Number(value).toFixed(2)} s`;
 }
 
+/**
+ * Returns the columns' slots. A slot is a relation's box, or a lane in which an edge crosses that
+ * column, so no edge runs behind a box that it has nothing to do with.
+ */
+function arrange(relations, dependencies) {
+  const columns = [];
+  const routes = new Map();
+  const place = slot => {
+    (columns[slot.column] ??= []).push(slot);
+    return slot;
+  };
+  const reach = (route, column) =>
+    route[column] ??= place({column, height: 0, inputs: [reach(route, column - 1)]});
+  for (const relation of relations) {
+    const inputs = dependencies.filter(edge => edge.relation === relation.name && routes.has(edge.input))
+      .map(edge => routes.get(edge.input));
+    const column = Math.max(-1, ...inputs.map(route => route.findIndex(Boolean))) + 1;
+    const route = [];
+    route[column] = place({relation, column, height: HEIGHT, inputs: inputs.map(input => reach(input, column - 1))});
+    routes.set(relation.name, route);
+  }
+  const pull = ({inputs}) => inputs.reduce((sum, input) => sum + input.middle, 0) / (inputs.length || 1);
+  for (const slots of columns) {
+    let top = 1;
+    for (const slot of slots.sort((a, b) => pull(a) - pull(b))) {
+      Object.assign(slot, {left: 1 + slot.column * (WIDTH + GAP), top, middle: top + slot.height / 2});
+      top += slot.height + MARGIN;
+    }
+  }
+  return columns;
+}
+
+function drawBox(svg, {relation: {name, kind, staleness}, left, top}) {
+  const box = add(svg, 'g', {transform: `translate(${left},${top})`, class: staleness > STALE_SECONDS ? 'stale' : ''});
+  add(box, 'title', {}, name);
+  add(box, 'rect', {width: WIDTH, height: HEIGHT});
+  add(box, 'text', {x: 10, y: 18}, name.length > NAME_LENGTH ? `${name.slice(0, NAME_LENGTH - 1)}…` : name);
+  add(box, 'text', {x: 10, y: 35, class: 'note'}, staleness === null ? kind : `${kind}, ${seconds(staleness)}`);
+}
+
 /** Each of the relations comes after its inputs. */
 export function drawGraph(svg, relations, dependencies) {
-  const places = new Map();
-  const heights = [];
-  for (const {name} of relations) {
-    const inputs = dependencies.filter(edge => edge.relation === name && places.has(edge.input));
-    const column = Math.max(-1, ...inputs.map(edge => places.get(edge.input).column)) + 1;
-    heights[column] = (heights[column] ?? 0) + 1;
-    places.set(name, {column, x: 1 + column * COLUMN, y: 1 + (heights[column] - 1) * ROW});
-  }
+  const columns = arrange(relations, dependencies);
+  const slots = columns.flat();
   svg.replaceChildren();
-  svg.setAttribute('width', heights.length * COLUMN);
-  svg.setAttribute('height', Math.max(0, ...heights) * ROW);
-  for (const {relation, input} of dependencies.filter(edge => places.has(edge.input))) {
-    const [from, to] = [places.get(input), places.get(relation)];
-    const [x1, y1, x2, y2] = [from.x + WIDTH, from.y + HEIGHT / 2, to.x, to.y + HEIGHT / 2];
-    add(svg, 'path', {d: `M${x1},${y1} C${x1 + 55},${y1} ${x2 - 55},${y2} ${x2},${y2}`});
-  }
-  for (const {name, kind, staleness} of relations) {
-    const {x, y} = places.get(name);
-    const box = add(svg, 'g', {transform: `translate(${x},${y})`, class: staleness > STALE_SECONDS ? 'stale' : ''});
-    add(box, 'title', {}, name);
-    add(box, 'rect', {width: WIDTH, height: HEIGHT});
-    add(box, 'text', {x: 10, y: 18}, name.length > NAME_LENGTH ? `${name.slice(0, NAME_LENGTH - 1)}…` : name);
-    add(box, 'text', {x: 10, y: 35, class: 'note'}, staleness === null ? kind : `${kind}, ${seconds(staleness)}`);
+  svg.setAttribute('width', Math.max(0, columns.length * (WIDTH + GAP) - GAP + 2));
+  svg.setAttribute('height', Math.max(0, ...slots.map(slot => slot.top + slot.height + 2)));
+  for (const slot of slots) {
+    const {left, middle} = slot;
+    for (const input of slot.inputs) {
+      const bend = left - GAP / 2;
+      const curve = `M${left - GAP},${input.middle} C${bend},${input.middle} ${bend},${middle} ${left},${middle}`;
+      add(svg, 'path', {d: slot.relation ? curve : `${curve} h${WIDTH}`});
+    }
+    if (slot.relation) {
+      drawBox(svg, slot);
+    }
   }
 }

@@ -4,23 +4,25 @@ import static io.tidemark.systemtests.operations.Sql.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.testkit.Commands;
-import java.io.File;
+import io.tidemark.testkit.KafkaBroker;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
-import org.openqa.selenium.WebDriver;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 
 /** The HTTP port of a cluster with credentials, as a browser and as monitoring see it. */
 @Timeout(90)
@@ -29,10 +31,12 @@ class ConsoleTest {
 
   @TempDir static Path dir;
   private static SecuredCluster cluster;
+  private static ConsolePage page;
 
   @BeforeAll
   static void start() throws SQLException {
     cluster = SecuredCluster.start(dir);
+    page = ConsolePage.start(dir.resolve("browser"));
     try (Connection sql = cluster.connect(0, "tidemark", cluster.password())) {
       run(
           sql,
@@ -46,35 +50,157 @@ class ConsoleTest {
 
   @AfterAll
   static void stop() {
+    page.close();
     cluster.close();
   }
 
   @Test
   void browserLogsInSeesTheClusterAndRunsQueries() throws InterruptedException {
-    WebDriver browser = openBrowser();
+    page.browser().get(url(0, "/"));
+    page.logIn("reader", "guess");
+    page.awaitText("trouble", "password authentication failed");
+    page.logIn("reader", "pässword");
+
+    page.awaitText("graph", MARKUP);
+    page.awaitText("staleness", " s");
+    page.awaitText("nodes", "node3");
+    page.awaitText("sources", "running");
+    page.awaitText("pins", "pin_epoch()");
+    page.awaitText("who", "reader on node1");
+
+    page.query("SELECT '%s' AS \"<b>\"".formatted(MARKUP));
+    page.awaitText("results", "<b>\n" + MARKUP);
+    page.query("SELECT * FROM generate_series(1, 5000)");
+    page.awaitText("results", "The first 1000 rows");
+    page.query("DROP SOURCE orders CASCADE");
+    page.awaitText("results", "42501");
+    assertThat(page.browser().findElements(By.cssSelector("img, b"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void figuresAreMarkedStaleWhileTheyCannotBeRenewed(boolean ownNode) throws InterruptedException {
+    open("reader", "pässword");
+    List<Integer> frozen = ownNode ? List.of(0) : List.of(1, 2);
+    frozen.forEach(cluster.nodes()::pause);
     try {
-      browser.get(url(0, "/"));
-      awaitText(browser, "login", "Password");
-      logIn(browser, "reader", "guess");
-      awaitText(browser, "trouble", "password authentication failed");
-      logIn(browser, "reader", "pässword");
-
-      awaitText(browser, "graph", MARKUP);
-      awaitText(browser, "staleness", " s");
-      awaitText(browser, "nodes", "node3");
-      awaitText(browser, "sources", "running");
-      awaitText(browser, "pins", "pin_epoch()");
-
-      query(browser, "SELECT '%s' AS \"<b>\"".formatted(MARKUP));
-      awaitText(browser, "results", "<b>\n" + MARKUP);
-      query(browser, "SELECT * FROM generate_series(1, 5000)");
-      awaitText(browser, "results", "The first 1000 rows");
-      query(browser, "DROP SOURCE orders CASCADE");
-      awaitText(browser, "results", "42501");
-      assertThat(browser.findElements(By.cssSelector("img, b"))).isEmpty();
+      page.awaitText("trouble", "These figures are stale");
+      assertThat(page.element("dashboard").getDomAttribute("class")).isEqualTo("outdated");
     } finally {
-      browser.quit();
+      frozen.forEach(cluster.nodes()::resume);
     }
+    awaitAllReady();
+    while (page.element("trouble").getText().contains("These figures are stale")) {
+      Thread.sleep(100);
+    }
+  }
+
+  @Test
+  void noEdgeRunsBehindARelationThatItDoesNotJoin() throws Exception {
+    administer(
+        "CREATE TABLE prices (item_id BIGINT PRIMARY KEY)",
+        "CREATE MATERIALIZED VIEW first AS SELECT item_id, count(*) FROM prices GROUP BY 1",
+        "CREATE MATERIALIZED VIEW second AS SELECT item_id FROM first",
+        "CREATE MATERIALIZED VIEW third AS SELECT item_id FROM second JOIN prices USING (item_id)");
+    open("reader", "pässword");
+    page.awaitText("graph", "third");
+
+    Object hiddenEdges =
+        page.browser()
+            .executeScript(
+                """
+                const graph = document.getElementById('graph').getBoundingClientRect();
+                const boxes = [...document.querySelectorAll('rect')].map(box => box.getBoundingClientRect());
+                const behind = ({x, y}) => boxes.some(box => x + graph.x > box.left + 3
+                  && x + graph.x < box.right - 3 && y + graph.y > box.top && y + graph.y < box.bottom);
+                return [...document.querySelectorAll('path')].filter(path => Array.from({length: 100},
+                  (_, i) => path.getPointAtLength(path.getTotalLength() * i / 100)).some(behind)).length;
+                """);
+
+    assertThat(page.browser().findElements(By.tagName("path"))).hasSizeGreaterThan(4);
+    assertThat(hiddenEdges).isEqualTo(0L);
+  }
+
+  @Test
+  void runThatDependsOnAnotherIsRefused() throws Exception {
+    administer("CREATE TABLE stock (units INTEGER)", "INSERT INTO stock VALUES (700)");
+    open("tidemark", cluster.password());
+
+    page.query("-- restock\nBEGIN; UPDATE stock SET units = 1;");
+    page.awaitText("results", "BEGIN needs its COMMIT");
+    page.query("commit");
+    page.awaitText("results", "COMMIT needs its BEGIN");
+    page.query("ROLLBACK");
+    page.awaitText("results", "ROLLBACK needs its BEGIN");
+    page.query("SET max_staleness = '1s'");
+    page.awaitText("results", "SET needs the statements");
+    page.query("BEGIN; UPDATE stock SET units = units + 7; COMMIT; SELECT units FROM stock");
+    page.awaitText("results", "707");
+  }
+
+  @Test
+  void eventsThatWaitAtAStoppedBrokerAreUnknown() throws Exception {
+    try (KafkaBroker broker = KafkaBroker.start(dir.resolve("kafka"))) {
+      broker.createTopic("clicks", 1);
+      administer(
+          "CREATE SOURCE clicks (url TEXT) WITH (connector = 'kafka', brokers = '%s', topic = 'clicks', format = 'json')"
+              .formatted(broker.address()),
+          "CREATE MATERIALIZED VIEW click_count AS SELECT count(*) FROM clicks");
+      open("reader", "pässword");
+      while (!page.element("lag").getText().matches("[\\d,]+")) {
+        Thread.sleep(100);
+      }
+
+      broker.kill();
+
+      page.awaitText("trouble", "Source clicks is unreachable");
+      assertThat(page.element("lag").getText()).isEqualTo("unknown");
+    } finally {
+      administer("DROP SOURCE IF EXISTS clicks CASCADE");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nextLoginSeesNothingOfTheLastUser(boolean forced) throws Exception {
+    administer("DROP USER IF EXISTS ada", "CREATE USER ada PASSWORD 'old'");
+    open("ada", "old");
+    page.query("SELECT upper('confidential')");
+    page.awaitText("results", "CONFIDENTIAL");
+
+    if (forced) {
+      administer("ALTER USER ada PASSWORD 'new'");
+    } else {
+      page.element("logout").click();
+    }
+    page.awaitText("login", "Password");
+    cluster.nodes().pause(0);
+    try {
+      page.logIn("reader", "guess");
+      page.awaitText("trouble", "does not answer");
+
+      assertThat(page.element("dashboard").isDisplayed()).isFalse();
+      assertThat(page.contents())
+          .doesNotContainIgnoringCase("confidential")
+          .doesNotContain("node3");
+    } finally {
+      cluster.nodes().resume(0);
+    }
+    awaitAllReady();
+  }
+
+  @Test
+  void cancelledAndAbandonedStatementsGiveTheirPlacesBack() throws InterruptedException {
+    String endless = "SELECT wait_for_offset('orders', 0, 1000000000)";
+    for (int i = 0; i < 9; i++) {
+      open("reader", "pässword");
+      page.query(endless);
+    }
+    page.element("cancel").click();
+    page.awaitText("results", "Cancelled");
+
+    page.query("SELECT 6 * 7");
+    page.awaitText("results", "42");
   }
 
   @Test
@@ -102,9 +228,20 @@ class ConsoleTest {
       cluster.nodes().resume(1);
       cluster.nodes().resume(2);
     }
-    for (int node = 0; node < 3; node++) {
-      while (!get(node, "/ready", "").endsWith("200")) {
-        Thread.sleep(100);
+    awaitAllReady();
+  }
+
+  @Test
+  void idleConnectionsKeepNoProbeOut() throws IOException {
+    List<Socket> idle = new ArrayList<>();
+    try {
+      for (int i = 0; i < 600; i++) {
+        idle.add(new Socket(InetAddress.getLoopbackAddress(), cluster.nodes().sqlPort(0) + 2));
+      }
+      assertThat(get(0, "/health", "")).endsWith("200");
+    } finally {
+      for (Socket socket : idle) {
+        socket.close();
       }
     }
   }
@@ -130,52 +267,25 @@ class ConsoleTest {
         .checkedOutput();
   }
 
-  private static WebDriver openBrowser() {
-    ChromeOptions options = new ChromeOptions().setBinary(onPath("chromium"));
-    options.setAcceptInsecureCerts(true);
-    options.addArguments(
-        List.of(
-            "--headless",
-            "--disable-gpu",
-            "--disable-quic",
-            "--no-first-run",
-            "--disable-background-networking",
-            "--disable-component-update",
-            "--disable-sync",
-            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE localhost",
-            "--user-data-dir=" + dir.resolve("browser")));
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox");
+  private static void open(String user, String password) throws InterruptedException {
+    page.browser().get(url(0, "/"));
+    page.logIn(user, password);
+    page.awaitText("nodes", "node3");
+  }
+
+  private static void administer(String... statements) throws SQLException {
+    try (Connection sql = cluster.connect(0, "tidemark", cluster.password())) {
+      for (String statement : statements) {
+        run(sql, statement);
+      }
     }
-    return new ChromeDriver(
-        new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver")).build(),
-        options);
   }
 
-  private static File onPath(String program) {
-    return new File(Commands.run("sh", "-c", "command -v " + program).checkedOutput().strip());
-  }
-
-  private static void logIn(WebDriver browser, String user, String password) {
-    type(browser, "user", user);
-    type(browser, "password", password);
-    browser.findElement(By.cssSelector("#login button")).click();
-  }
-
-  private static void query(WebDriver browser, String sql) {
-    type(browser, "sql", sql);
-    browser.findElement(By.id("run")).click();
-  }
-
-  private static void type(WebDriver browser, String id, String text) {
-    browser.findElement(By.id(id)).clear();
-    browser.findElement(By.id(id)).sendKeys(text);
-  }
-
-  private static void awaitText(WebDriver browser, String id, String text)
-      throws InterruptedException {
-    while (!browser.findElement(By.id(id)).getText().contains(text)) {
-      Thread.sleep(100);
+  private static void awaitAllReady() throws InterruptedException {
+    for (int node = 0; node < 3; node++) {
+      while (!get(node, "/ready", "").endsWith("200")) {
+        Thread.sleep(100);
+      }
     }
   }
 }

@@ -1,0 +1,49 @@
+package io.tidemark.server.http;
+
+import java.sql.SQLException;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.postgresql.core.NativeQuery;
+import org.postgresql.core.Parser;
+
+/**
+ * The rule that a run of the console's query box stands by itself. Its session ends with the run,
+ * so a transaction or a setting that is meant for the next run would be dropped in silence.
+ */
+final class WholeScript {
+  private static final Pattern FIRST_WORD =
+      Pattern.compile("(?s)(?:\\s++|--[^\\n]*+|/\\*.*?\\*/)*+([A-Za-z]+)");
+  private static final String WHY = " Each run is a session of its own, so nothing was run.";
+
+  private WholeScript() {}
+
+  /** Throws if the script depends on an earlier run, or leaves something for a later one. */
+  static void check(String script) throws SQLException {
+    boolean inBlock = false;
+    String last = "";
+    for (NativeQuery statement : Parser.parseJdbcSql(script, true, false, true, false, false)) {
+      Matcher word = FIRST_WORD.matcher(statement.nativeSql);
+      if (!word.lookingAt()) {
+        continue;
+      }
+      last = word.group(1).toUpperCase(Locale.ROOT);
+      switch (last) {
+        case "BEGIN", "START" -> inBlock = true;
+        case "COMMIT", "END", "ROLLBACK", "ABORT" -> {
+          if (!inBlock) {
+            throw new SQLException(last + " needs its BEGIN in the same run." + WHY, "25P01");
+          }
+          inBlock = false;
+        }
+        default -> {}
+      }
+    }
+    if (inBlock) {
+      throw new SQLException("BEGIN needs its COMMIT or ROLLBACK in the same run." + WHY, "25001");
+    }
+    if (last.equals("SET")) {
+      throw new SQLException("SET needs the statements it is for in the same run." + WHY, "55000");
+    }
+  }
+}
