@@ -264,7 +264,7 @@ public final class Coordinator {
     @Override
     public void apply(byte[] bytes) {
       Placement before = state.placement();
-      LogRecord record = Codec.decode(bytes, LogRecord.class);
+      LogRecord record = Codec.decodeStored(bytes, LogRecord.class, "the coordinators' log");
       List<ClusterState.Reply> replies = state.apply(record);
       announce();
       if (leader == null) {

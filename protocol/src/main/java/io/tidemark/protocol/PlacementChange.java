@@ -2,6 +2,7 @@ package io.tidemark.protocol;
 
 import io.tidemark.protocol.Placement.Member;
 import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.Stored;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import java.io.ByteArrayInputStream;
@@ -30,6 +31,7 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
    * @param lineage null if it follows from the earlier one and the base
    * @param grid null if it is the same
    */
+  @Stored("placement-difference")
   public record Difference(
       long generation,
       Stamp base,

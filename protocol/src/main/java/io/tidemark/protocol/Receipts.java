@@ -1,11 +1,13 @@
 package io.tidemark.protocol;
 
+import io.tidemark.runtime.Stored;
 import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The outcomes of the requests that one client may still repeat. */
+@Stored("receipts")
 public record Receipts(long settledBelow, SortedMap<Long, Outcome> outcomes) {
   public static final Receipts NONE = new Receipts(0, Collections.emptySortedMap());
 

@@ -2,6 +2,7 @@ package io.tidemark.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.Catalog;
+import io.tidemark.runtime.Stored;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ public sealed interface ToGateway {
    *
    * @param pinned the epochs that users have pinned
    */
+  @Stored("pinned-epoch-receipt")
   record Update(
       CommittedEpoch epoch,
       List<Long> pinned,

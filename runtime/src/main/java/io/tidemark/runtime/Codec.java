@@ -1,7 +1,12 @@
 package io.tidemark.runtime;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamWriteConstraints;
@@ -12,7 +17,8 @@ import tools.jackson.dataformat.cbor.CBORMapper;
 
 /**
  * Turns records into CBOR and back. Only a record's components are written. A sealed interface
- * needs {@code @JsonTypeInfo(use = SIMPLE_NAME)}. Sets and maps keep their order.
+ * needs {@code @JsonTypeInfo(use = SIMPLE_NAME)}. Sets and maps keep their order. A component that
+ * the bytes lack gets its {@linkplain AbsentFields default}.
  */
 public final class Codec {
   /** The stack of a thread that handles deep plans. Only the pages in use take memory. */
@@ -26,6 +32,10 @@ public final class Codec {
           .accessorNaming(new ComponentsOnly())
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .build();
+
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  private record Versioned(
+      @JsonProperty("format") @JsonAlias("formatVersion") @Nullable Integer format) {}
 
   private Codec() {}
 
@@ -53,6 +63,28 @@ public final class Codec {
     return decode(bytes, List.of(), type);
   }
 
+  /**
+   * Reads a stored value. Its field {@code format} or {@code formatVersion}, if it has one, is
+   * checked before the rest is interpreted.
+   *
+   * @param what names the file for the operator
+   * @throws IllegalStateException if this release cannot read it
+   */
+  public static <T> T decodeStored(byte[] bytes, Class<T> type, int format, String what) {
+    Versioned found = stored(what, () -> decode(bytes, Versioned.class));
+    if (found.format != null && found.format != format) {
+      throw new IllegalStateException(
+          "%s has format %d, and this version reads only format %d"
+              .formatted(what, found.format, format));
+    }
+    return decodeStored(bytes, type, what);
+  }
+
+  /** Reads a stored value whose format is versioned by the file around it. */
+  public static <T> T decodeStored(byte[] bytes, Class<T> type, String what) {
+    return stored(what, () -> decode(bytes, type));
+  }
+
   /** Reads a value whose large byte arrays were set aside. They are not copied. */
   public static <T> T decode(byte[] bytes, List<byte[]> attachments, Class<T> type) {
     try {
@@ -70,6 +102,17 @@ public final class Codec {
     } catch (JacksonException e) {
       throw new IllegalArgumentException(
           "not a " + type.getSimpleName() + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static <T> T stored(String what, Supplier<T> reading) {
+    try {
+      return reading.get();
+    } catch (IllegalArgumentException e) {
+      throw new IllegalStateException(
+          "%s has an unknown format; a later version may have written it (%s)"
+              .formatted(what, String.valueOf(e.getMessage()).lines().findFirst().orElse("")),
+          e);
     }
   }
 

@@ -37,6 +37,12 @@ final class CodecModule extends SimpleModule {
     addAbstractTypeMapping(Set.class, LinkedHashSet.class);
   }
 
+  @Override
+  public void setupModule(SetupContext context) {
+    super.setupModule(context);
+    context.addValueInstantiators(new AbsentFields());
+  }
+
   /** A few bits of many, such as one worker's shards in a large cluster, go as their numbers. */
   private static void writeBits(BitSet bits, JsonGenerator out) {
     if (bits.cardinality() < bits.length() / SPARSE) {

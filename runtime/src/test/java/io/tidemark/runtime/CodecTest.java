@@ -3,7 +3,9 @@ package io.tidemark.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.tidemark.runtime.system.ThreadLoop;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {
@@ -126,6 +129,90 @@ class CodecTest {
     assertThat(out.size()).isLessThan(50);
     assertThat(decoded.small()).containsExactly(1, 2);
     assertThat(decoded.large()).isSameAs(payload.large());
+  }
+
+  record Old(int format) {}
+
+  record Grown(
+      String text,
+      int format,
+      boolean flag,
+      List<Tree> trees,
+      SortedMap<NodeId, Long> map,
+      long[] array,
+      byte @Nullable [] noArray,
+      @Nullable String noText,
+      Tree.@Nullable Branch noBranch,
+      Optional<String> absent,
+      Channel channel,
+      Stamp stamp) {}
+
+  @Test
+  void fieldsThatOldDataLacksGetTheirDefaults() {
+    assertThat(Codec.decode(Codec.encode(new Old(7)), Grown.class))
+        .usingRecursiveComparison()
+        .isEqualTo(
+            new Grown(
+                "",
+                7,
+                false,
+                List.of(),
+                new TreeMap<>(),
+                new long[0],
+                null,
+                null,
+                null,
+                Optional.empty(),
+                Channel.RAFT,
+                new Stamp(0, 0)));
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface Before {
+    enum Colour {
+      RED
+    }
+
+    record Car(Colour colour, Map<Colour, Old> parts) implements Before {}
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface After {
+    enum Paint {
+      @JsonProperty("RED")
+      CRIMSON
+    }
+
+    record Part(@JsonProperty("format") int size) {}
+
+    @JsonTypeName("Car")
+    record Vehicle(@JsonProperty("colour") Paint paint, Map<Paint, Part> parts) implements After {}
+  }
+
+  @Test
+  void renamingInJavaChangesNeitherBytesNorChecksum() {
+    var before = new Before.Car(Before.Colour.RED, Map.of(Before.Colour.RED, new Old(1)));
+    var after =
+        new After.Vehicle(After.Paint.CRIMSON, Map.of(After.Paint.CRIMSON, new After.Part(1)));
+
+    assertThat(Codec.encode(after)).isEqualTo(Codec.encode(before));
+    assertThat(Codec.decode(Codec.encode(before), After.class)).isEqualTo(after);
+    assertThat(Schema.checksum(List.of(After.class)))
+        .isEqualTo(Schema.checksum(List.of(Before.class)))
+        .isNotEqualTo(Schema.checksum(List.of(Tree.class)));
+  }
+
+  record Later(long[] extra, int format) {}
+
+  @Test
+  void storedDataOfALaterVersionIsRefusedByName() {
+    assertThatThrownBy(() ->
+            Codec.decodeStored(Codec.encode(new Later(new long[1], 2)), Old.class, 1, "the file"))
+        .hasMessage("the file has format 2, and this version reads only format 1");
+    assertThatThrownBy(() ->
+            Codec.decodeStored(Codec.encode(new Later(new long[1], 1)), Old.class, 1, "the file"))
+        .hasMessageStartingWith("the file has an unknown format; a later version may have")
+        .hasMessageContaining("extra");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tidemark.consensus.log;
 
 import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Disk;
+import io.tidemark.runtime.Stored;
 import io.tidemark.types.NodeId;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -18,14 +19,17 @@ public final class LogFile {
   /** What could be read. A damaged file still gives the log up to the damage. */
   public record Contents(Condition condition, Era era, int term, History history) {}
 
+  @Stored("consensus-log-image")
   record Image(Era era, int term, History history) {}
 
   /** Sets the term, and replaces the entries from an index on. */
+  @Stored("consensus-log-update")
   record Update(int term, long fromIndex, List<Entry> entries) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
   private static final String FOLDER = "consensus";
   private static final String NAME = "log";
+  private static final String WHAT = "the coordinators' log";
 
   private final Disk folder;
   private final Era first;
@@ -52,7 +56,7 @@ public final class LogFile {
     if (scan.bodies().isEmpty()) {
       return new Contents(Condition.DAMAGED, first, 0, History.EMPTY);
     }
-    Image image = Codec.decode(scan.bodies().getFirst(), Image.class);
+    Image image = Codec.decodeStored(scan.bodies().getFirst(), Image.class, WHAT);
     if (image.era().number() == 1 && !image.era().voters().equals(first.voters())) {
       throw new IllegalStateException(
           "this cluster was created with the coordinators "
@@ -63,7 +67,7 @@ public final class LogFile {
     int term = image.term();
     var log = new Log(image.history());
     for (byte[] body : scan.bodies().subList(1, scan.bodies().size())) {
-      Update update = Codec.decode(body, Update.class);
+      Update update = Codec.decodeStored(body, Update.class, WHAT);
       term = update.term();
       log.replaceFrom(update.fromIndex(), update.entries());
     }

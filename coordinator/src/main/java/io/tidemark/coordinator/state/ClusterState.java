@@ -15,6 +15,7 @@ import io.tidemark.protocol.Receipts;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.Stored;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -43,6 +44,7 @@ public final class ClusterState {
   private Membership membership;
 
   /** A snapshot of the log. */
+  @Stored("coordinator-snapshot")
   record Image(
       int formatVersion,
       History.Image history,
@@ -56,11 +58,6 @@ public final class ClusterState {
   public record Reply(NodeId gateway, ToGateway.Settled message) {}
 
   private ClusterState(Image image) {
-    if (image.formatVersion() > FORMAT_VERSION) {
-      throw new IllegalStateException(
-          "the coordinators' state has format %d, which needs a later release"
-              .formatted(image.formatVersion()));
-    }
     history = new History(image.history());
     placements = new Placements(image.placed().change());
     placementAuthor = image.placed().author();
@@ -83,7 +80,8 @@ public final class ClusterState {
   }
 
   public static ClusterState restore(byte[] snapshot) {
-    return new ClusterState(Codec.decode(snapshot, Image.class));
+    return new ClusterState(
+        Codec.decodeStored(snapshot, Image.class, FORMAT_VERSION, "the coordinators' state"));
   }
 
   public byte[] snapshot() {

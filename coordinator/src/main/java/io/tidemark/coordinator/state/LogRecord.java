@@ -7,6 +7,7 @@ import io.tidemark.protocol.Origin;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.RequestId;
+import io.tidemark.runtime.Stored;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * An entry of the commit log. Applying these, in order, is the only way that durable state changes.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@Stored("commit-log-record")
 public sealed interface LogRecord {
   /**
    * The commit point of an epoch. It is ignored unless it is of the current generation and follows

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.tidemark.protocol.Origin;
 import io.tidemark.query.BackupPages;
 import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.Stored;
 import io.tidemark.runtime.system.SystemDisk;
 import io.tidemark.server.local.CommandFailure;
 import java.io.BufferedInputStream;
@@ -38,6 +39,7 @@ public record BackupFolder(Path path) {
    *
    * @param id is in every shard's file, so that two backups' files cannot be mixed
    */
+  @Stored("backup-manifest")
   record Manifest(long id, Origin origin) {}
 
   /** Writes the blocks of one file. */
@@ -78,7 +80,12 @@ public record BackupFolder(Path path) {
     if (!Files.exists(path.resolve(MANIFEST))) {
       throw new CommandFailure(path + " holds no complete backup: it lacks " + MANIFEST);
     }
-    return read(MANIFEST, 0, in -> Codec.decode(in.readNBytes(in.readInt()), Manifest.class));
+    byte[] body = read(MANIFEST, 0, in -> in.readNBytes(in.readInt()));
+    try {
+      return Codec.decodeStored(body, Manifest.class, path.resolve(MANIFEST).toString());
+    } catch (IllegalStateException e) {
+      throw new CommandFailure(String.valueOf(e.getMessage()));
+    }
   }
 
   void readShard(long id, int shard, Consumer<byte[]> pages) {

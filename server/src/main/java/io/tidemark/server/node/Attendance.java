@@ -10,6 +10,7 @@ import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
+import io.tidemark.runtime.Stored;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -57,6 +58,7 @@ public final class Attendance {
   private long answeredNanos;
 
   /** The file's contents. */
+  @Stored("coordinators-file")
   record Saved(int format, Roster roster) {}
 
   public Attendance(Platform platform, NodeConfig config) {
@@ -176,11 +178,11 @@ public final class Attendance {
         .forEach(node -> network.send(node, Channel.COORDINATOR, presence));
   }
 
-  /** The file only saves asking, so a node goes on without it. */
+  /** The file only saves asking, so a node goes on if it is damaged, but not if it is newer. */
   private Optional<Roster> load() {
     try {
       return platform.disk().list().contains(FILE)
-          ? parse(platform.disk().readAll(FILE))
+          ? Optional.of(parse(platform.disk().readAll(FILE)))
           : Optional.empty();
     } catch (UncheckedIOException | IOException e) {
       LOG.warn("The list of coordinators on this node's disk cannot be read", e);
@@ -189,10 +191,10 @@ public final class Attendance {
   }
 
   /** The file is compressed for the sake of gzip's checksum. */
-  private static Optional<Roster> parse(byte[] file) throws IOException {
+  private static Roster parse(byte[] file) throws IOException {
     try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(file))) {
-      Saved saved = Codec.decode(in.readAllBytes(), Saved.class);
-      return saved.format == FORMAT ? Optional.of(saved.roster) : Optional.empty();
+      return Codec.decodeStored(in.readAllBytes(), Saved.class, FORMAT, "the file \"coordinators\"")
+          .roster();
     }
   }
 

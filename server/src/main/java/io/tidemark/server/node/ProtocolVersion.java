@@ -13,7 +13,7 @@ import io.tidemark.protocol.ToNode;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.query.read.Fragment;
 import io.tidemark.runtime.Channel;
-import io.tidemark.runtime.Shapes;
+import io.tidemark.runtime.Schema;
 import io.tidemark.worker.DataMessage;
 import io.tidemark.worker.copies.CopyMessage;
 import java.util.HexFormat;
@@ -22,18 +22,18 @@ import java.util.List;
 /** Nodes work together only if they have the same. */
 final class ProtocolVersion {
   /**
-   * Raise this when bytes change their meaning while the messages keep their shape: the layout of
+   * Raise this when bytes change their meaning while the messages keep their schema: the layout of
    * rows, keys, operators' state or deltas, the hash of shards, or the result of a function.
    */
   private static final int REVISION = 1;
 
-  /** The revision, and a checksum of the messages' shapes that nobody has to remember to change. */
+  /** The revision, and a checksum of the messages' schema that nobody has to remember to change. */
   static final String CURRENT =
       REVISION
           + "."
           + HexFormat.of()
               .toHexDigits(
-                  Shapes.checksum(
+                  Schema.checksum(
                       List.of(
                           Channel.class,
                           Letter.class,
