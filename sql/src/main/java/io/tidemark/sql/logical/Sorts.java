@@ -6,13 +6,18 @@ import io.tidemark.plan.Rel;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Expresses ORDER BY and LIMIT where rows have no order: in views and correlated subqueries. */
+/** Rewrites of ORDER BY and LIMIT. */
 public final class Sorts {
   private Sorts() {}
 
-  /** Returns the same rows as a ranking, or just the input if the sort keeps them all. */
+  /**
+   * Returns the same rows as a ranking, or just the input if the sort keeps them all. That is for
+   * where rows have no order: in views and correlated subqueries.
+   */
   public static Node asRanking(Node.Sort sort, ColumnIds ids) {
     if (!sort.dropsRows()) {
       return sort.input();
@@ -27,6 +32,36 @@ public final class Sorts {
         offset,
         last,
         ids.next(SqlType.BIGINT));
+  }
+
+  /**
+   * Returns a plan that gives the same rows each time it is computed: wherever it chooses among
+   * rows that tie, their other columns decide.
+   */
+  public static Node withoutTies(Node plan) {
+    return switch (Nodes.mapInputs(plan, Sorts::withoutTies)) {
+      case Node.Sort sort when sort.dropsRows() ->
+          new Node.Sort(
+              sort.input(), complete(sort.order(), sort.input()), sort.offset(), sort.limit());
+      case Node.Rank rank when rank.ranking() == Rel.Ranking.ROW_NUMBER ->
+          new Node.Rank(
+              rank.input(),
+              rank.partition(),
+              complete(rank.order(), rank.input()),
+              rank.ranking(),
+              rank.offset(),
+              rank.last(),
+              rank.place());
+      case Node other -> other;
+    };
+  }
+
+  private static List<Node.Order> complete(List<Node.Order> order, Node input) {
+    Set<Expr.ColumnRef> others = Nodes.columns(input);
+    order.forEach(key -> others.remove(key.column()));
+    return Stream.concat(
+            order.stream(), others.stream().map(column -> new Node.Order(column, false, false)))
+        .toList();
   }
 
   private static long rowCount(@Nullable Expr count, long absent) {

@@ -14,7 +14,9 @@ import io.tidemark.sql.bind.catalog.Recursion;
 import io.tidemark.sql.bind.scalar.Clause;
 import io.tidemark.sql.bind.scalar.ExpressionBinder;
 import io.tidemark.sql.grammar.SqlParser.CommonTableContext;
+import io.tidemark.sql.grammar.SqlParser.NamedTableContext;
 import io.tidemark.sql.grammar.SqlParser.NestedTermContext;
+import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.grammar.SqlParser.RowContext;
 import io.tidemark.sql.grammar.SqlParser.SelectTermContext;
@@ -25,20 +27,25 @@ import io.tidemark.sql.grammar.SqlParser.ValuesTermContext;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Node;
 import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.Sorts;
 import io.tidemark.sql.subquery.Subqueries;
 import io.tidemark.sql.subquery.SubqueryJoins;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.antlr.v4.runtime.tree.ParseTree;
 
 /** Binds a query: WITH, a SELECT or a set operation, ORDER BY and LIMIT. */
 public final class QueryBinder {
   private final Binding binding;
   private final Recursion recursion;
+  private final Map<CommonTableContext, Boolean> shared = new HashMap<>();
 
   public QueryBinder(Binding binding) {
     this.binding = binding;
@@ -90,9 +97,25 @@ public final class QueryBinder {
         recursion
             .bind(table, scope)
             .orElseGet(() -> bind(table.query(), scope).materialized(binding));
+    String name = table.name().getText();
+    // Each use computes the query again, and all uses must see the same rows.
+    boolean isShared = shared.computeIfAbsent(table, _ -> countUses(table.getParent(), name) > 1);
     return new BoundQuery(
-        query.node(),
-        Output.renamed(query.outputs(), Names.of(table.nameList()), table.name().getText()));
+        isShared ? Sorts.withoutTies(query.node()) : query.node(),
+        Output.renamed(query.outputs(), Names.of(table.nameList()), name));
+  }
+
+  private static int countUses(ParseTree tree, String name) {
+    boolean namesTable = tree instanceof NamedTableContext || tree instanceof TableTermContext;
+    int uses = 0;
+    for (int i = 0; i < tree.getChildCount(); i++) {
+      ParseTree child = tree.getChild(i);
+      uses +=
+          namesTable && child instanceof QualifiedNameContext && child.getText().equals(name)
+              ? 1
+              : countUses(child, name);
+    }
+    return uses;
   }
 
   private BoundQuery bind(SetExpressionContext term, Scope scope) {
