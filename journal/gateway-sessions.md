@@ -34,10 +34,19 @@ time for each query.
 
 ## DDL in transactions
 
-The cluster cannot undo DDL, and some drivers send `BEGIN` unasked. Running it at once would let a `ROLLBACK` or a lost
-connection seem to undo what stands. Refusing it would lock those drivers out. So a block may hold one DDL statement,
-which is sent at `COMMIT`. A script in one query string is common enough that its DDL runs at once instead, and any later
-error in the string says that it stands.
+A statement that fails with any code but `40003` must have had no effect, drivers send `BEGIN` unasked, and pandas makes a table and
+fills it in one transaction. The cluster takes DDL one statement at a time and cannot undo it. So the gateway puts all DDL off until the
+commit, and meanwhile binds statements against a provisional catalog, made by the coordinator's own rules. Nearly every mistake is
+found there, before anything is sent. If a step of the commit fails all the same, what it created is dropped, or the error is `40003`.
+
+| option | why not |
+| --- | --- |
+| Run DDL at once, after committing the writes before it. This was the first form. | `INSERT …; CREATE …` reported an error and kept the row. A detail said so, but programs read only the code. |
+| Run DDL at once, and drop on a rollback. | Others see the table for as long as the client takes, a lost gateway leaves it behind, and a `DROP` cannot be undone. |
+| One log record for all the DDL and the writes. | It is the whole answer, but views build for minutes and writes are sequenced by a worker. Not built. |
+
+What remains is the commit itself: another session can see its steps, and a row that it writes into a new table in that time is lost
+if a later step fails and the table is dropped again.
 
 ## COPY without a CSV library
 

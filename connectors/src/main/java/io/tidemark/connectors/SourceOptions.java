@@ -9,10 +9,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Reads the options of {@code CREATE SOURCE}, and notices those that nobody asked for. */
 public final class SourceOptions {
+  private static final Pattern MAY_HOLD_LOGIN = Pattern.compile("[@=]|-----BEGIN");
+
   private final Map<String, String> values;
   private final Set<String> known = new TreeSet<>();
 
@@ -71,9 +74,10 @@ public final class SourceOptions {
   }
 
   public SqlException invalid(String name, String expected) {
-    return error(
-        "invalid value \"%s\" for option \"%s\": expected %s"
-            .formatted(values.get(name), name, expected));
+    String value = String.valueOf(values.get(name));
+    // A login is sometimes written into an address, or a whole JAAS entry into another option.
+    String shown = MAY_HOLD_LOGIN.matcher(value).find() ? "" : "\"" + value + "\" ";
+    return error("invalid value %sfor option \"%s\": expected %s".formatted(shown, name, expected));
   }
 
   void refuseUnknown() {

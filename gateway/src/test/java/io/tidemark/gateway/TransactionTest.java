@@ -89,7 +89,7 @@ class TransactionTest extends GatewayFixture {
   @Test
   void ddlInABlockHappensAtCommitOrNotAtAll() throws IOException {
     assertThat(client.query("BEGIN; " + CREATE + "; ROLLBACK")).endsWith("ROLLBACK", "ready I");
-    assertThat(client.query("BEGIN; " + CREATE + "; " + INSERT_1))
+    assertThat(client.query("BEGIN; " + CREATE + "; SELECT * FROM more"))
         .endsWith("ERROR 0A000", "ready E");
     client.query("COMMIT");
     assertThat(cluster.ddl).isEmpty();
@@ -98,11 +98,11 @@ class TransactionTest extends GatewayFixture {
   }
 
   @Test
-  void ddlThatHasTakenEffectNeverSeemsToRollBack() throws IOException {
+  void ddlRollsBackWithItsImplicitTransaction() throws IOException {
     assertThat(client.query(CREATE + "; ROLLBACK"))
-        .containsExactly("CREATE TABLE", "ERROR 0A000 with detail", "ready I");
-    assertThat(client.query(CREATE + "; SELECT * FROM nothing"))
-        .contains("ERROR 42P01 with detail");
+        .containsExactly("CREATE TABLE", "ROLLBACK", "ready I");
+    assertThat(client.query(CREATE + "; SELECT * FROM nothing")).contains("ERROR 42P01");
+    assertThat(cluster.ddl).isEmpty();
     client.query(CREATE);
     assertThat(client.query("ROLLBACK")).containsExactly("ROLLBACK", "ready I");
   }
@@ -133,10 +133,26 @@ class TransactionTest extends GatewayFixture {
   }
 
   @Test
-  void ddlThatFailsSaysThatTheWritesBeforeItStand() throws IOException {
+  void ddlThatFailsUndoesTheWritesBeforeIt() throws IOException {
     assertThat(client.query(INSERT_1 + "; CREATE SOURCE s (n int) WITH (connector = 'pigeon')"))
-        .contains("ERROR 22023 with detail");
-    assertThat(cluster.writes).hasSize(1);
+        .contains("ERROR 22023");
+    assertThat(cluster.writes).isEmpty();
+  }
+
+  @Test
+  void anErrorAfterDdlThatAQueryCommittedDoesNotClaimThatNothingChanged() throws IOException {
+    assertThat(client.query(CREATE + "; SELECT relname FROM pg_class; SELECT 1 / 0"))
+        .contains("ERROR 40003");
+    assertThat(cluster.ddl).hasSize(1);
+  }
+
+  @Test
+  void aMalformedCloseBeforeSyncUndoesTheWrite() throws IOException {
+    assertThat(client.run(INSERT_1).message('C', 'x', "name").sync()).contains("ERROR 08P01");
+    assertThat(client.run(INSERT_1).message('C', 'S', 'a').sync()).contains("ERROR 08P01");
+    assertThat(client.run(CREATE).message('C').sync()).contains("ERROR 08P01");
+    assertThat(cluster.writes).isEmpty();
+    assertThat(cluster.ddl).isEmpty();
   }
 
   @Test

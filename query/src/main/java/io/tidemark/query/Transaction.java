@@ -6,8 +6,11 @@ import io.tidemark.plan.Statement;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.write.PendingWrites;
 import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 
 /**
@@ -62,6 +65,12 @@ public interface Transaction {
 
   /** Inserts rows that have all of the table's columns, as COPY does. */
   void insert(Relation.Table table, Batch rows);
+
+  /**
+   * Moves each table's changes to the id that the table has at the commit, or forgets them if it
+   * has none. No statement may follow.
+   */
+  void retarget(Function<RelationId, Optional<RelationId>> ids);
 
   /** Returns whether there is nothing to commit. */
   boolean isEmpty();

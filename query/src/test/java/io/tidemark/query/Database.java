@@ -10,6 +10,8 @@ import io.tidemark.sql.ParsedStatement;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
@@ -116,6 +118,17 @@ final class Database {
                     table, changes, shards.getFirst(), new Dataflow.EpochContext(0, this::phase)));
     runEpoch();
     return Transaction.rowCount(result);
+  }
+
+  /** Runs a write whose views fail once its rows have been stored. */
+  void commitWithFailingViews(byte[] request) {
+    requests.write(
+        request,
+        catalog,
+        shards.get(Dataflow.SINGLETON_SHARD),
+        (_, _) -> {
+          throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "too large");
+        });
   }
 
   private void runEpoch() {

@@ -2,9 +2,11 @@ package io.tidemark.query;
 
 import static io.tidemark.query.Client.failureOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.plan.Relation;
 import io.tidemark.types.Batch;
+import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
@@ -28,6 +30,13 @@ class WritesTest {
   @BeforeEach
   void stockTwoItems() {
     assertThat(client.write("INSERT INTO stock VALUES (1, 10), (2, 0)")).isEqualTo(2);
+  }
+
+  @Test
+  void aFailureAfterRowsAreStoredIsNotReportedAsOneWithoutEffect() {
+    byte[] request = client.request("INSERT INTO stock VALUES (3, 1)");
+    assertThatThrownBy(() -> database.commitWithFailingViews(request))
+        .isInstanceOf(InvariantViolation.class);
   }
 
   @Test

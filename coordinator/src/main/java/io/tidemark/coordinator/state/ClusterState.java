@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatalogChanges;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;

@@ -1,52 +1,26 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.plan.Statement;
-import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlState;
 
-/**
- * Runs CREATE, ALTER and DROP, which the cluster cannot undo. Inside BEGIN one such statement is
- * therefore put off until COMMIT. Outside, each commits what came before it and takes effect.
- */
+/** Runs CREATE, ALTER and DROP. Among other statements, they are put off until the commit. */
 final class Definitions {
   private Definitions() {}
 
-  static Execution start(Session session, Statement.Ddl ddl) {
+  static Execution start(Session session, Planning planning, Statement.Ddl ddl, boolean last) {
     Writes.checkWritable(session);
-    if (!session.inBlock()) {
-      boolean commitsWrites = session.transaction().hasWritten();
-      return Executions.commit(
-          session,
-          () -> {
-            if (commitsWrites) {
-              session.changes().setPartlyCommitted(true);
-            }
-            return apply(session, ddl);
+    if (last && !session.inBlock() && session.transaction().isUnchanged()) {
+      planning.close();
+      return Pending.after(
+          session.changes().apply(ddl),
+          _ -> {
+            session.changes().settle();
+            return Execution.done(tag(ddl));
           });
     }
-    if (session.transaction().hasWritten()) {
-      throw notAlone();
-    }
-    session.transaction().defer(ddl);
+    session.transaction().defer(ddl, planning.snapshot());
     return Execution.done(tag(ddl));
-  }
-
-  static SqlException notAlone() {
-    return new SqlException(
-        SqlState.FEATURE_NOT_SUPPORTED,
-        "CREATE, ALTER or DROP together with other statements in a transaction block is not"
-            + " supported; commit after each, or turn on autocommit");
-  }
-
-  private static Execution apply(Session session, Statement.Ddl ddl) {
-    return Pending.after(
-        session.changes().apply(ddl),
-        _ -> {
-          session.changes().settle();
-          session.changes().setPartlyCommitted(true);
-          return Execution.done(tag(ddl));
-        });
   }
 
   private static String tag(Statement.Ddl ddl) {

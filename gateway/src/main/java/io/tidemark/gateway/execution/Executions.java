@@ -28,9 +28,6 @@ public final class Executions {
       Session session, Planning planning, Vector[] parameters, boolean last) {
     Plan plan = planning.plan();
     Privileges.check(session, plan);
-    if (session.transaction().deferredDdl() != null && !plan.endsTransaction()) {
-      throw Definitions.notAlone();
-    }
     if (plan.query() == null || !plan.calls().isEmpty()) {
       session.confirmations().expire();
     }
@@ -47,7 +44,7 @@ public final class Executions {
           Subscribing.start(session, planning, subscribe, parameters);
       case Statement.Write write -> Writes.start(session, planning, write, parameters, last);
       case Statement.CopyIn copy -> Writes.copyIn(session, planning, copy);
-      case Statement.Ddl ddl -> Definitions.start(session, ddl);
+      case Statement.Ddl ddl -> Definitions.start(session, planning, ddl, last);
       case Statement.Begin begin -> {
         session.begin(begin.readOnly());
         yield Execution.done("BEGIN");
@@ -76,7 +73,7 @@ public final class Executions {
 
   private static Execution rollBack(Session session) {
     if (session.changes().isPartlyCommitted()) {
-      throw SqlException.unsupported("rolling back CREATE, ALTER or DROP");
+      throw SqlException.unsupported("rolling back CREATE, ALTER or DROP after a query");
     }
     session.rollBack();
     return Execution.done("ROLLBACK");

@@ -31,11 +31,11 @@ final class Writes {
       boolean last) {
     checkWritable(session);
     Snapshot snapshot = planning.snapshot();
-    Catalog catalog = snapshot.catalog();
+    Catalog catalog = session.transaction().catalogForWrites(snapshot);
     QueryContext context = Reads.context(snapshot, parameters);
     Executor background = session.services().background();
     OpenTransaction transaction = session.transaction();
-    if (last && !session.inBlock() && !transaction.hasWritten()) {
+    if (last && !session.inBlock() && transaction.isUnchanged()) {
       // On its own, a statement runs on the latest state and cannot conflict.
       planning.holdEpoch();
       LongConsumer memory = transaction.memory();
@@ -55,7 +55,8 @@ final class Writes {
   static Execution copyIn(Session session, Planning planning, Statement.CopyIn copy) {
     checkWritable(session);
     CopyOptions options = CopyOptions.of(copy.options());
-    Relation.Table table = (Relation.Table) planning.snapshot().catalog().get(copy.table());
+    Catalog catalog = session.transaction().catalogForWrites(planning.snapshot());
+    Relation.Table table = (Relation.Table) catalog.get(copy.table());
     session.transaction().keep(planning.snapshot());
     Transaction writes = session.transaction().writes();
     return new CopyingIn(

@@ -1,8 +1,9 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.Transaction;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ public final class Changes {
     return cancel != null && cancel.complete(true);
   }
 
-  /** Returns whether DDL has made part of the implicit transaction take effect. */
+  /** Returns whether a query has made the DDL before it, in an implicit transaction, commit. */
   public boolean isPartlyCommitted() {
     return partlyCommitted;
   }
@@ -55,23 +56,36 @@ public final class Changes {
             .thenCompose(services.cluster()::write));
   }
 
+  /** Applies DDL that is a transaction of its own. */
   public CompletableFuture<?> apply(Statement.Ddl ddl) {
+    return track(startDdl().apply(ddl));
+  }
+
+  CompletableFuture<?> commit(PendingDdl ddl, @Nullable Transaction writes) {
+    return track(startDdl().commit(ddl, writes));
+  }
+
+  /** Returns what the client must be told of an error, given what may have taken effect. */
+  public SqlException asReported(SqlException error) {
+    return partlyCommitted || (isInDoubt() && error.state() == SqlState.INTERNAL_ERROR)
+        ? afterPartialCommit(error)
+        : error;
+  }
+
+  /** Returns an error as 40003, the only code that does not promise that nothing has changed. */
+  public static SqlException afterPartialCommit(SqlException error) {
+    return error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN
+        ? error
+        : new SqlException(
+            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+            "%s (%s); changes that came before this error may have taken effect"
+                .formatted(error.getMessage(), error.state().code()));
+  }
+
+  private DdlCommit startDdl() {
     CompletableFuture<Boolean> stop = new CompletableFuture<>();
     cancel = stop;
-    Relation defined =
-        switch (ddl) {
-          case Statement.Create create -> create.relation();
-          case Statement.ReconnectSource change -> change.source();
-          default -> null;
-        };
-    if (defined instanceof Relation.Source source) {
-      return track(
-          services
-              .validateSource()
-              .apply(source)
-              .thenCompose(_ -> services.cluster().execute(ddl, stop)));
-    }
-    return track(services.cluster().execute(ddl, stop));
+    return new DdlCommit(services, stop);
   }
 
   private <T extends @Nullable Object> CompletableFuture<T> track(CompletableFuture<T> change) {

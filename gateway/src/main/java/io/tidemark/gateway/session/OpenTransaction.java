@@ -2,6 +2,7 @@ package io.tidemark.gateway.session;
 
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.Transaction;
 import io.tidemark.types.SqlException;
@@ -24,7 +25,7 @@ public final class OpenTransaction implements AutoCloseable {
   private @Nullable CompletableFuture<Snapshot> snapshot;
   private Snapshot.@Nullable Hold hold;
   private @Nullable Transaction writes;
-  private Statement.@Nullable Ddl ddl;
+  private @Nullable PendingDdl ddl;
   private final List<String> savepoints = new ArrayList<>();
 
   OpenTransaction(Capacity capacity) {
@@ -76,13 +77,28 @@ public final class OpenTransaction implements AutoCloseable {
     return memory;
   }
 
-  /** Returns the change to the catalog that COMMIT will make, if there is one. */
-  public Statement.@Nullable Ddl deferredDdl() {
+  /** Returns the changes to the catalog that COMMIT will make, if there are any. */
+  public @Nullable PendingDdl ddl() {
     return ddl;
   }
 
-  public void defer(Statement.Ddl statement) {
-    ddl = statement;
+  /** Puts a statement off until COMMIT, or throws if it cannot succeed at this epoch. */
+  public void defer(Statement.Ddl statement, Snapshot epoch) {
+    keep(epoch);
+    if (ddl == null) {
+      ddl = new PendingDdl(epoch.catalog());
+    }
+    ddl.add(statement);
+  }
+
+  /** Returns the catalog that a write runs with, in which the transaction's own tables exist. */
+  public Catalog catalogForWrites(Snapshot epoch) {
+    return ddl == null ? epoch.catalog() : ddl.catalogForWrites();
+  }
+
+  /** Returns whether it has nothing to commit so far. */
+  public boolean isUnchanged() {
+    return writes == null && ddl == null;
   }
 
   /** Only notes the name: nothing can roll back to it. */

@@ -27,6 +27,7 @@ public final class Planning implements AutoCloseable {
   private Vector @Nullable [] constants;
   private Snapshot.@Nullable Hold hold;
   private boolean scanning;
+  private @Nullable CompletableFuture<?> earlyCommit;
 
   public Planning(Session session, SqlText text, int index) {
     this.session = session;
@@ -60,6 +61,40 @@ public final class Planning implements AutoCloseable {
     }
     List<String> lifted = text.constants();
     return lifted == null || readConstants(lifted) || advanceAsWritten();
+  }
+
+  /**
+   * Works as {@link #advance} does, for a statement that is about to run. If that needs the DDL
+   * before it to have taken effect, an implicit transaction commits first.
+   */
+  public boolean advanceToRun() {
+    if (earlyCommit == null) {
+      if (!advance()) {
+        return false;
+      }
+      PendingDdl ddl = session.transaction().ddl();
+      if (ddl == null || statementCount == 0 || !ddl.mustPrecede(plan())) {
+        return true;
+      }
+      if (session.inBlock()) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "a query after CREATE, ALTER or DROP in the same transaction block is not supported;"
+                + " commit first, or turn on autocommit");
+      }
+      close();
+      earlyCommit = session.commit();
+    }
+    if (!session.waiter().isReady(earlyCommit)) {
+      return false;
+    }
+    var _ = Waiter.result(earlyCommit);
+    session.committed();
+    session.changes().setPartlyCommitted(true);
+    earlyCommit = null;
+    snapshot = null;
+    plan = null;
+    return advance();
   }
 
   /** Returns the text that was planned, which has its constants back if lifting them failed. */
@@ -126,7 +161,11 @@ public final class Planning implements AutoCloseable {
     if (snapshot == null) {
       snapshot = session.snapshot();
     }
-    return session.waiter().isReady(snapshot) ? template.planFor(snapshot().catalog()) : null;
+    if (!session.waiter().isReady(snapshot)) {
+      return null;
+    }
+    PendingDdl ddl = session.transaction().ddl();
+    return template.planFor(ddl == null ? snapshot().catalog() : ddl.catalog());
   }
 
   private boolean readConstants(List<String> values) {

@@ -7,7 +7,6 @@ import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.planning.SqlText;
-import io.tidemark.plan.Statement;
 import io.tidemark.query.Transaction;
 import io.tidemark.types.SqlType;
 import java.util.List;
@@ -159,14 +158,14 @@ public final class Session implements AutoCloseable {
   public CompletableFuture<?> commit() {
     // Whatever the outcome, the block is over.
     endBlock();
-    Statement.Ddl ddl = transaction.deferredDdl();
+    PendingDdl ddl = transaction.ddl();
     Transaction writes = transaction.hasWritten() ? transaction.writes() : null;
     transaction.close();
     if (ddl == null && (writes == null || writes.isEmpty())) {
       return NOTHING_TO_DO;
     }
     confirmations.expire();
-    return ddl != null ? changes.apply(ddl) : changes.commit(requireNonNull(writes));
+    return ddl != null ? changes.commit(ddl, writes) : changes.commit(requireNonNull(writes));
   }
 
   public void committed() {

@@ -229,15 +229,14 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     closing = true;
     out.error(
         "FATAL",
-        new SqlException(SqlState.ADMIN_SHUTDOWN, "this gateway is stopping; connect to another"),
-        null);
+        new SqlException(SqlState.ADMIN_SHUTDOWN, "this gateway is stopping; connect to another"));
     out.flush();
     channel.config().setAutoRead(true);
     channel.eventLoop().schedule(() -> channel.close(), LINGER.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private void refuse(SqlException error) {
-    out.error("FATAL", error, null);
+    out.error("FATAL", conversation == null ? error : conversation.asFatal(error));
     close();
   }
 

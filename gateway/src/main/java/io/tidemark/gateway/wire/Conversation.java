@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.planning.SqlText;
+import io.tidemark.gateway.session.Changes;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
 import io.tidemark.gateway.session.Settings;
@@ -23,9 +24,6 @@ final class Conversation implements AutoCloseable {
   /** How long cancelled DDL waits to learn whether it took effect. */
   private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(5);
 
-  private static final String DDL_STANDS =
-      "CREATE, ALTER and DROP commit all that comes before them, even if they fail. That has taken"
-          + " effect, and so have those of them that completed.";
 
   private final Client client;
   private final Session session;
@@ -75,6 +73,13 @@ final class Conversation implements AutoCloseable {
 
   void inputArrived() {
     session.confirmations().expire();
+  }
+
+  /** Returns what the client must be told of an error that ends the connection. */
+  SqlException asFatal(SqlException error) {
+    return session.changes().isInDoubt()
+        ? Changes.afterPartialCommit(error)
+        : session.changes().asReported(error);
   }
 
   /** Goes on until it has to wait. */
@@ -212,7 +217,7 @@ final class Conversation implements AutoCloseable {
 
   private void fail(SqlException error) {
     abandonTask();
-    client.out().error("ERROR", error, session.changes().isPartlyCommitted() ? DDL_STANDS : null);
+    client.out().error("ERROR", session.changes().asReported(error));
     session.fail();
     if (endsWithReady()) {
       readyForQuery();

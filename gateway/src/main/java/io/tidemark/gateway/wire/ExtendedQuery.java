@@ -25,8 +25,6 @@ final class ExtendedQuery {
   private static final int MAX_PORTALS = 1000;
   private static final int PORTAL_BYTES = 1024;
   private static final int NULL_LENGTH = -1;
-  private static final byte STATEMENT = 'S';
-  private static final byte PORTAL = 'P';
 
   private final Client client;
   private final Session session;
@@ -74,7 +72,7 @@ final class ExtendedQuery {
   }
 
   void describe(Message message) {
-    if (namesPortal(message)) {
+    if (message.namesPortal()) {
       portal(message.string()).describe();
     } else {
       Prepared statement = session.statements().get(message.string());
@@ -91,7 +89,7 @@ final class ExtendedQuery {
   }
 
   void close(Message message) {
-    if (namesPortal(message)) {
+    if (message.namesPortal()) {
       closePortal(message.string());
     } else {
       session.statements().close(message.string());
@@ -103,14 +101,6 @@ final class ExtendedQuery {
     portals.forEach((_, portal) -> portal.close());
     portals.clear();
     memory.clear();
-  }
-
-  private static boolean namesPortal(Message message) {
-    byte kind = message.int8();
-    if (kind != PORTAL && kind != STATEMENT) {
-      throw Message.violation("invalid message subtype " + kind);
-    }
-    return kind == PORTAL;
   }
 
   private static Vector[] readParameters(Message message, List<SqlType> types) {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +76,7 @@ final class Inbox {
       }
       if (type == Message.FLUSH) {
         otherwise = type;
-      } else if (type != Message.CLOSE) {
+      } else if (type != Message.CLOSE || !isValidClose(at)) {
         return type;
       }
     }
@@ -109,6 +110,18 @@ final class Inbox {
   void release() {
     bytes.release();
     bytes = Unpooled.EMPTY_BUFFER;
+  }
+
+  /** A Close that fails rolls back what came before it, so it is more than a close. */
+  private boolean isValidClose(int at) {
+    Message close = new Message(bytes.slice(at + HEADER_BYTES, bytes.getInt(at + 1) - Integer.BYTES));
+    try {
+      close.namesPortal();
+      close.string();
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
   }
 
   private int typeAt(int at) {

@@ -32,6 +32,15 @@ record Message(ByteBuf body) {
     return require(Byte.BYTES).readByte();
   }
 
+  /** Reads whether a Describe or Close is about a portal, and not a prepared statement. */
+  boolean namesPortal() {
+    byte kind = int8();
+    if (kind != 'P' && kind != 'S') {
+      throw violation("invalid message subtype " + kind);
+    }
+    return kind == 'P';
+  }
+
   int uint16() {
     return require(Short.BYTES).readUnsignedShort();
   }

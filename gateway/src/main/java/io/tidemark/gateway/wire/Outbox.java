@@ -244,16 +244,13 @@ final class Outbox {
     complete = buffer().writeBytes(messages).writerIndex();
   }
 
-  void error(String severity, SqlException error, @Nullable String detail) {
+  void error(String severity, SqlException error) {
     Metrics.ERRORS.labelValues(error.state().code()).inc();
     begin('E');
     field('S', severity);
     field('V', severity);
     field('C', error.state().code());
     field('M', error.getMessage());
-    if (detail != null) {
-      field('D', detail);
-    }
     if (error.getMessage().equals(Prepared.RESULT_CHANGED)) {
       // The name of the routine in PostgreSQL, by which drivers recognise this error.
       field('R', "RevalidateCachedQuery");

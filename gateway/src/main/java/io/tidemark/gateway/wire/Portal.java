@@ -59,7 +59,7 @@ final class Portal implements Task {
       return true;
     }
     if (running == null) {
-      if (!planning.advance()) {
+      if (!planning.advanceToRun()) {
         return false;
       }
       if (planning.statementCount() == 0) {
@@ -72,8 +72,10 @@ final class Portal implements Task {
         return advanceWithPromisedTypes(plan);
       }
       statement.checkResultOf(plan);
-      // Whether a write is a transaction of its own depends on what the client sends next.
-      int next = plan.statement() instanceof Statement.Write ? client.in().nextCommandType() : 0;
+      // Whether a change is a transaction of its own depends on what the client sends next.
+      boolean changes =
+          plan.statement() instanceof Statement.Write || plan.statement() instanceof Statement.Ddl;
+      int next = changes ? client.in().nextCommandType() : 0;
       if (next == Inbox.NONE) {
         planning.holdEpoch();
         return false;

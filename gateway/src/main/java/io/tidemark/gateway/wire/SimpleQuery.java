@@ -64,7 +64,7 @@ final class SimpleQuery implements Task {
 
   private boolean runStatement() {
     if (running == null) {
-      if (!planning.advance()) {
+      if (!planning.advanceToRun()) {
         return false;
       }
       if (planning.statementCount() == 0) {

@@ -18,6 +18,7 @@ import io.tidemark.query.wire.WireWriter;
 import io.tidemark.query.worker.OneShard;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowCodec;
 import java.nio.ByteBuffer;
@@ -99,12 +100,12 @@ final class PendingTable {
     return removed.rowCount() == 0 && unchecked.rowCount() == 0 && own.rowCount() == 0;
   }
 
-  void writeTo(WireWriter out) {
+  void writeTo(WireWriter out, RelationId target) {
     RowLog added = new RowLog(table, new WriteBudget());
     QueryContext noValues = new Bindings(new Vector[0], 0, 0).contextOn(new OneShard(own));
     LocalQuery.run(table, Candidates.all(table), noValues, own, added::add);
     added.addAll(unchecked);
-    new TableChange(table, removed, added).writeTo(out);
+    new TableChange(table.renumbered(_ -> target), removed, added).writeTo(out);
   }
 
   private long record(TableChange ofOwn, TableChange ofEpoch) {

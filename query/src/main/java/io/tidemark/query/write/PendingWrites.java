@@ -13,11 +13,13 @@ import io.tidemark.query.wire.WireWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 
 /** A transaction's changes, table by table. */
@@ -72,6 +74,13 @@ public final class PendingWrites implements Transaction {
   }
 
   @Override
+  public void retarget(Function<RelationId, Optional<RelationId>> ids) {
+    SortedMap<RelationId, PendingTable> before = new TreeMap<>(tables);
+    tables.clear();
+    before.forEach((id, table) -> ids.apply(id).ifPresent(target -> tables.put(target, table)));
+  }
+
+  @Override
   public boolean isEmpty() {
     return tables.values().stream().allMatch(PendingTable::isEmpty);
   }
@@ -79,7 +88,7 @@ public final class PendingWrites implements Transaction {
   @Override
   public byte[] request() {
     WireWriter out = RequestKind.CHANGE_ROWS.begin();
-    tables.values().forEach(table -> table.writeTo(out));
+    tables.forEach((id, table) -> table.writeTo(out, id));
     return out.toBytes();
   }
 

@@ -15,6 +15,7 @@ import io.tidemark.runtime.Codec;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
+import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -41,16 +42,24 @@ public final class ShardWrites {
       new Constraints(change.table())
           .checkUnique(change.removed().batches(), change.added().batches(), shard);
     }
-    for (TableChange change : changes) {
-      RowWriter writer = StoredLayout.of(change.table()).newWriter();
-      change.forEachBatch(rows -> {
-        writer.write(rows, shard);
-        listener.accept(change.table().id(), rows);
-      });
+    try {
+      changes.forEach(change -> apply(change, shard, listener));
+    } catch (SqlException e) {
+      // The caller would report "no effect" and commit the rest. This rolls the epoch back instead.
+      throw new InvariantViolation("a write failed after it had changed rows: " + e.toText());
     }
     return new WireWriter()
         .writeLong(changes.stream().mapToLong(TableChange::rowCount).sum())
         .toBytes();
+  }
+
+  private static void apply(
+      TableChange change, ShardWriter shard, BiConsumer<RelationId, Batch> listener) {
+    RowWriter writer = StoredLayout.of(change.table()).newWriter();
+    change.forEachBatch(rows -> {
+      writer.write(rows, shard);
+      listener.accept(change.table().id(), rows);
+    });
   }
 
   /** Returns the request that runs an UPDATE or DELETE on the latest state. */

@@ -286,8 +286,8 @@ public final class Lexer {
   }
 
   private SqlException error(String problem) {
-    String near = sql.substring(start, Math.min(sql.length(), start + 40));
-    return new SqlException(SqlState.SYNTAX_ERROR, problem + " at or near \"" + near + "\"");
+    String place = Secrets.place(sql, start, Math.min(sql.length(), start + 40));
+    return new SqlException(SqlState.SYNTAX_ERROR, problem + " " + place);
   }
 
   /** Cuts a name to the length that names may have, less some bytes. */

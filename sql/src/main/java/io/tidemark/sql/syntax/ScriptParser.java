@@ -66,8 +66,7 @@ public final class ScriptParser {
     String place =
         offending.getType() == Token.EOF
             ? "at end of input"
-            : "at or near \"%s\""
-                .formatted(sql.substring(offending.getStartIndex(), offending.getStopIndex() + 1));
+            : Secrets.place(sql, offending.getStartIndex(), offending.getStopIndex() + 1);
     return new SqlException(SqlState.SYNTAX_ERROR, "syntax error " + place);
   }
 }

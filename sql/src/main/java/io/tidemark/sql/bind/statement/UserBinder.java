@@ -10,9 +10,13 @@ import io.tidemark.sql.grammar.SqlParser.DropUserContext;
 import io.tidemark.sql.grammar.SqlParser.UserOptionContext;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.regex.Pattern;
 
 /** Binds the statements about users. A password goes no further than this: only its hash does. */
 final class UserBinder {
+  private static final Pattern OTHER_OPTIONS =
+      Pattern.compile("(no)?(createdb|createrole|inherit|login|replication|bypassrls)");
+
   private UserBinder() {}
 
   static Statement bind(DefineUserContext user) {
@@ -28,7 +32,11 @@ final class UserBinder {
         case "nosuperuser" -> administrator = false;
         case "password" -> password = password(option.STRING().getText());
         case "login", "encrypted" -> {}
-        default -> throw SqlException.unsupported("the user option " + Ascii.toUpperCase(word));
+        default ->
+            // Any other word may be a password, or part of one, that has lost its quotes.
+            throw OTHER_OPTIONS.matcher(word).matches()
+                ? SqlException.unsupported("the user option " + Ascii.toUpperCase(word))
+                : Errors.syntax("a user's options are SUPERUSER, NOSUPERUSER and PASSWORD '…'");
       }
     }
     Verb verb = user.verb.getText().equals("create") ? Verb.CREATE : Verb.ALTER;

@@ -1,9 +1,5 @@
-package io.tidemark.coordinator.state;
+package io.tidemark.plan;
 
-import io.tidemark.plan.Build;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
 import io.tidemark.plan.Statement.ObjectKind;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -15,11 +11,11 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Applies DDL to a catalog, with PostgreSQL's rules and errors. */
-final class CatalogChanges {
+public final class CatalogChanges {
   private CatalogChanges() {}
 
   /** Returns the changed catalog, or the same one if the statement has nothing to do. */
-  static Catalog apply(Catalog catalog, Statement.Ddl ddl) {
+  public static Catalog apply(Catalog catalog, Statement.Ddl ddl) {
     return switch (ddl) {
       case Statement.Create create -> create(catalog, create);
       case Statement.Replace replace -> replace(catalog, replace);

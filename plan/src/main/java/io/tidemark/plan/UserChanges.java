@@ -1,11 +1,8 @@
-package io.tidemark.coordinator.state;
+package io.tidemark.plan;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Statement;
 import io.tidemark.plan.Statement.ChangeUser.Verb;
-import io.tidemark.plan.User;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 

@@ -1,0 +1,135 @@
+package io.tidemark.systemtests.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.tidemark.testkit.LocalCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What pgjdbc is told of a transaction with DDL agrees with what that did, and repeats no secret. */
+class AllOrNothingTest {
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    cluster = LocalCluster.start(dir, LocalCluster.Options.SMALL);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"simple", "extended"})
+  void aFailureAnywhereInAnImplicitTransactionLeavesNothing(String mode) throws SQLException {
+    try (Connection client =
+        DriverManager.getConnection(cluster.jdbcUrl(0) + "&preferQueryMode=" + mode)) {
+      run(client, "DROP TABLE IF EXISTS kept; CREATE TABLE kept (n int PRIMARY KEY)");
+      run(client, "INSERT INTO kept VALUES (0)");
+      String insert = "INSERT INTO kept VALUES (1); ";
+      String create = "CREATE TABLE fresh (n int); ";
+      Map.of(
+              insert + "CREATE TABLE kept (n int)", "42P07",
+              insert + "DROP TABLE missing", "42P01",
+              insert + create + "CREATE SOURCE s (n int) WITH (connector = 'pigeon')", "22023",
+              create + insert + "SELECT 1 / 0", "22012",
+              create + "INSERT INTO kept VALUES (0)", "23505",
+              "DROP TABLE kept; " + create + create, "42P07")
+          .forEach((sql, state) -> assertThat(failure(client, sql).getSQLState()).isEqualTo(state));
+      assertThat(column(client, "SELECT n FROM kept")).containsExactly("0");
+      assertThat(failure(client, "SELECT * FROM fresh").getSQLState()).isEqualTo("42P01");
+    }
+  }
+
+  @Test
+  void aTableIsMadeAndFilledInOneTransactionThatNobodySeesUntilItCommits() throws SQLException {
+    try (Connection client = cluster.connect(0);
+        Connection other = cluster.connect(1)) {
+      run(client, "CREATE TABLE targets (old int)");
+      client.setAutoCommit(false);
+      run(client, "DROP TABLE targets");
+      run(client, "CREATE TABLE targets (region text, amount bigint)");
+      run(client, "CREATE INDEX by_region ON targets (region)");
+      run(client, "CREATE MATERIALIZED VIEW total AS SELECT sum(amount) AS amount FROM targets");
+      run(client, "INSERT INTO targets VALUES ('north', 100), ('south', 1)");
+      run(client, "UPDATE targets SET amount = 5 WHERE region = 'south'");
+      // This takes the id that the transaction expected for its table.
+      run(other, "CREATE TABLE bystander (region text, amount bigint)");
+      assertThat(column(other, "SELECT old FROM targets")).isEmpty();
+      client.commit();
+      assertThat(column(other, "SELECT amount FROM total")).containsExactly("105");
+      assertThat(column(other, "SELECT amount FROM targets WHERE region = 'north'"))
+          .containsExactly("100");
+      assertThat(column(other, "SELECT region FROM bystander")).isEmpty();
+    }
+  }
+
+  @Test
+  void aCommitThatLosesAConflictTakesBackWhatItCreated() throws SQLException {
+    try (Connection client = cluster.connect(0);
+        Connection other = cluster.connect(1)) {
+      run(client, "CREATE TABLE contested (n int); INSERT INTO contested VALUES (1)");
+      run(client, "BEGIN; CREATE TABLE undone (n int); UPDATE contested SET n = 2");
+      run(other, "UPDATE contested SET n = 3");
+      assertThat(failure(client, "COMMIT").getSQLState()).isEqualTo("40001");
+      assertThat(failure(other, "SELECT * FROM undone").getSQLState()).isEqualTo("42P01");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE USER ada PASSWORD = 'x' 'hunter2'",
+        "CREATE USER ada PASSWORD 'x' 'hunter2'",
+        "CREATE USER ada PASSWORD \"hunter2\"",
+        "CREATE USER ada PASSWORD 2hunter2",
+        "CREATE USER ada PASSWORD $hunter2",
+        "CREATE USER ada hunter2",
+        "ALTER SOURCE s SET (sasl_password 'hunter2')",
+        "CREATE SOURCE s (n int) WITH (connector = 'kafka', ssl_key 'hunter2')",
+        "CREATE SOURCE s (n int) WITH (connector = 'kafka', topic = 't', brokers = 'a:hunter2@b')"
+      })
+  void noErrorRepeatsASecret(String sql) throws SQLException {
+    try (Connection client = cluster.connect(0)) {
+      assertThat(failure(client, sql).getMessage()).doesNotContainIgnoringCase("hunter2");
+    }
+  }
+
+  private static void run(Connection client, String sql) throws SQLException {
+    try (Statement statement = client.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  private static SQLException failure(Connection client, String sql) {
+    SQLException failure = catchThrowableOfType(SQLException.class, () -> run(client, sql));
+    assertThat((Throwable) failure).as(sql).isNotNull();
+    return failure;
+  }
+
+  private static List<String> column(Connection client, String sql) throws SQLException {
+    List<String> values = new ArrayList<>();
+    try (Statement statement = client.createStatement();
+        ResultSet rows = statement.executeQuery(sql)) {
+      while (rows.next()) {
+        values.add(rows.getString(1));
+      }
+    }
+    return values;
+  }
+}
