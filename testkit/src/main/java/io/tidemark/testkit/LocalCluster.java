@@ -18,6 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class LocalCluster implements AutoCloseable {
   private final Path dir;
   private final Options options;
+  private final Launcher launcher;
   private final Map<String, String> environment;
   private final Thread stopAtExit = new Thread(this::down, "stop-cluster");
   private volatile List<Member> members = List.of();
@@ -44,7 +45,9 @@ public final class LocalCluster implements AutoCloseable {
   public record Member(
       String name, List<String> roles, OptionalLong pid, Path dataDir, int sqlPort, Path logFile) {}
 
-  private LocalCluster(Path dir, Options options, Map<String, String> environment) {
+  private LocalCluster(
+      Path dir, Options options, Launcher launcher, Map<String, String> environment) {
+    this.launcher = launcher;
     this.environment = environment;
     this.dir = dir;
     this.options = options;
@@ -61,7 +64,17 @@ public final class LocalCluster implements AutoCloseable {
    */
   public static LocalCluster start(
       Path dir, Options options, Map<String, String> environment, String... arguments) {
-    LocalCluster cluster = new LocalCluster(dir, options, environment);
+    return start(dir, options, Launcher.THIS_BUILD, environment, arguments);
+  }
+
+  /** Creates a cluster as the other forms do, through the given launcher. */
+  public static LocalCluster start(
+      Path dir,
+      Options options,
+      Launcher launcher,
+      Map<String, String> environment,
+      String... arguments) {
+    LocalCluster cluster = new LocalCluster(dir, options, launcher, environment);
     int basePort =
         options.basePort() > 0 ? options.basePort() : FreePorts.range(10 * options.nodes());
     Runtime.getRuntime().addShutdownHook(cluster.stopAtExit);
@@ -194,7 +207,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private ProcessBuilder command(String verb, String... arguments) {
-    ProcessBuilder call = Commands.tidemark("cluster", verb, "--dir=" + dir);
+    ProcessBuilder call = launcher.tidemark("cluster", verb, "--dir=" + dir);
     call.command().addAll(List.of(arguments));
     call.environment().putAll(environment);
     return call;

@@ -1,11 +1,7 @@
 package io.tidemark.bench.load;
 
-import static java.util.Objects.requireNonNull;
-
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.tidemark.bench.wire.Gateway;
-import io.tidemark.bench.wire.Messages;
 import io.tidemark.bench.wire.WireClient;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -19,18 +15,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps connections open with the mix's statements prepared. It belongs to one event loop. */
 final class ConnectionPool {
-  private static final int BIGINT = 20;
-  private static final int BIGINT_ARRAY = 1016;
   private static final long RECONNECT_PAUSE_MILLIS = 200;
 
   private final EventLoop loop;
   private final List<Gateway> gateways;
+  private final boolean pgjdbc;
   private final Runnable onIdle;
   private final Map<Query.Kind, String> sql = new EnumMap<>(Query.Kind.class);
-  private final Deque<WireClient> idle = new ArrayDeque<>();
+  private final Deque<QueryConnection> idle = new ArrayDeque<>();
   private int nextGateway;
 
-  ConnectionPool(EventLoop loop, List<Gateway> gateways, Runnable onIdle) {
+  ConnectionPool(EventLoop loop, List<Gateway> gateways, boolean pgjdbc, Runnable onIdle) {
+    this.pgjdbc = pgjdbc;
     this.loop = loop;
     this.gateways = gateways;
     this.onIdle = onIdle;
@@ -55,25 +51,21 @@ final class ConnectionPool {
   }
 
   /** Takes the connection that has been idle longest, so that all of them carry traffic. */
-  @Nullable WireClient take() {
-    WireClient client;
+  @Nullable QueryConnection take() {
+    QueryConnection client;
     while ((client = idle.poll()) != null && !client.isOpen()) {
       reconnect();
     }
     return client;
   }
 
-  void giveBack(WireClient client) {
+  void giveBack(QueryConnection client) {
     idle.add(client);
     onIdle.run();
   }
 
-  void write(Query query, ByteBuf out) {
-    if (query.prepared()) {
-      Messages.execute(out, query.kind().label(), query.parameter());
-    } else {
-      Messages.query(out, requireNonNull(sql.get(query.kind())).replace("$1", query.parameter()));
-    }
+  void close() {
+    idle.forEach(QueryConnection::close);
   }
 
   private void reconnect() {
@@ -90,8 +82,11 @@ final class ConnectionPool {
   }
 
   private void open(WireClient.Reply opened) {
-    WireClient client = new WireClient(gateways.get(nextGateway++ % gateways.size()));
-    WireClient.Reply prepared =
+    Gateway gateway = gateways.get(nextGateway++ % gateways.size());
+    QueryConnection client =
+        pgjdbc ? new JdbcConnection(gateway, sql) : new WireConnection(gateway, sql);
+    client.open(
+        loop,
         error -> {
           if (error == null) {
             giveBack(client);
@@ -99,25 +94,6 @@ final class ConnectionPool {
             client.close();
           }
           opened.done(error);
-        };
-    client.open(
-        loop,
-        error -> {
-          if (error == null) {
-            client.send(this::prepare, null, prepared);
-          } else {
-            prepared.done(error);
-          }
         });
-  }
-
-  private void prepare(ByteBuf out) {
-    sql.forEach((kind, text) -> {
-      if (kind != Query.Kind.LEADERBOARD) {
-        int type = kind == Query.Kind.BASKET_CHECK ? BIGINT_ARRAY : BIGINT;
-        Messages.parse(out, kind.label(), text, type);
-      }
-    });
-    Messages.sync(out);
   }
 }

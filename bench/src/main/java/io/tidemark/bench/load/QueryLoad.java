@@ -12,51 +12,55 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the query mix at a fixed rate, whatever the answers do. A query that finds every connection
- * busy waits, and its latency counts from when it was due.
+ * busy waits. One that is refused keeps its connection until it is sent again. Latency counts from
+ * when a query was first due.
  */
 public final class QueryLoad implements AutoCloseable {
   private static final int QUERIES_PER_THREAD_SECOND = 15_000;
   private static final int SAMPLES_PER_SECOND = 100;
   private static final int OPENED_AT_ONCE = 16;
+  private static final List<String> RETRIED_STATES = List.of("53000", "57P03");
   private static final long GRACE_SECONDS = 10;
   private static final String UNANSWERED = "57014 no answer " + GRACE_SECONDS + " s after the end";
 
   private final Marketplace marketplace;
   private final long rate;
   private final Listener listener;
+  private final @Nullable Duration retryAfter;
+  private final List<CompletableFuture<Void>> opening = new ArrayList<>();
   private final EventLoopGroup loops;
   private final List<Sender> senders = new ArrayList<>();
   private final QueryResults results = new QueryResults();
 
-  /** Hears of each query that was sent to a gateway, on the thread that sent it. */
+  /** Hears of each answer and each refusal, on the thread that sent it. */
   public interface Listener {
     void ended(Gateway gateway, long latencyNanos, @Nullable String error);
   }
 
-  /** Opens the connections, spread evenly over the gateways. */
+  /** Starts to open the connections, spread evenly over the gateways. */
   public QueryLoad(
       Marketplace marketplace,
       List<Gateway> gateways,
       long rate,
-      int connections,
+      Clients clients,
       long seed,
       Listener listener) {
     this.listener = listener;
     this.marketplace = marketplace;
     this.rate = rate;
+    retryAfter = clients.retryAfter();
+    int connections = clients.connections();
     int threads = Math.clamp(Math.ceilDiv(rate, QUERIES_PER_THREAD_SECOND), 1, connections);
     loops = WireClient.newLoops(threads);
     SplittableRandom random = new SplittableRandom(seed);
-    List<CompletableFuture<Void>> opening = new ArrayList<>();
     for (int i = 0; i < threads; i++) {
-      Sender sender = new Sender(loops.next(), gateways, random.split(), i);
+      Sender sender = new Sender(loops.next(), gateways, clients.pgjdbc(), random.split(), i);
       int share = (connections + i) / threads;
       for (int chain = 0; chain < OPENED_AT_ONCE; chain++) {
         int count = (share + chain) / OPENED_AT_ONCE;
@@ -66,12 +70,11 @@ public final class QueryLoad implements AutoCloseable {
       }
       senders.add(sender);
     }
-    try {
-      opening.forEach(filled -> filled.orTimeout(2, TimeUnit.MINUTES).join());
-    } catch (CompletionException e) {
-      close();
-      throw e;
-    }
+  }
+
+  /** Throws if one of the first connections could not be opened. */
+  public void checkConnected() {
+    opening.stream().filter(CompletableFuture::isDone).forEach(CompletableFuture::join);
   }
 
   /** Sends queries from now on. Those that are due after the warm-up are measured. */
@@ -89,6 +92,7 @@ public final class QueryLoad implements AutoCloseable {
 
   /** Waits a little for the last answers, and counts the queries that have none as misses. */
   public void finish() {
+    checkConnected();
     senders.forEach(s -> s.drained.completeOnTimeout(true, GRACE_SECONDS, TimeUnit.SECONDS));
     for (Sender sender : senders) {
       sender.drained.join();
@@ -98,6 +102,7 @@ public final class QueryLoad implements AutoCloseable {
 
   @Override
   public void close() {
+    senders.forEach(sender -> CompletableFuture.runAsync(sender.pool::close, sender.loop).join());
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
@@ -117,10 +122,15 @@ public final class QueryLoad implements AutoCloseable {
     private long next;
     private boolean timerSet;
 
-    Sender(EventLoop loop, List<Gateway> gateways, RandomGenerator random, long first) {
+    Sender(
+        EventLoop loop,
+        List<Gateway> gateways,
+        boolean pgjdbc,
+        RandomGenerator random,
+        long first) {
       this.loop = loop;
       this.random = random;
-      pool = new ConnectionPool(loop, gateways, this::sendDue);
+      pool = new ConnectionPool(loop, gateways, pgjdbc, this::sendDue);
       next = first;
     }
 
@@ -146,7 +156,7 @@ public final class QueryLoad implements AutoCloseable {
           var _ = loop.schedule(this::onTimer, waitNanos, TimeUnit.NANOSECONDS);
           return;
         }
-        WireClient client = pool.take();
+        QueryConnection client = pool.take();
         if (client == null) {
           return;
         }
@@ -161,22 +171,43 @@ public final class QueryLoad implements AutoCloseable {
       sendDue();
     }
 
-    private void send(long number, WireClient client) {
+    private void send(long number, QueryConnection client) {
       Query query = Query.draw(marketplace, random, System.currentTimeMillis());
-      List<String> rows = random.nextLong(rate) < SAMPLES_PER_SECOND ? new ArrayList<>() : null;
-      long sentNanos = System.nanoTime();
       inFlight.put(number, query);
       askedAt.put(number, client.gateway());
+      attempt(number, query, client);
+    }
+
+    private void attempt(long number, Query query, QueryConnection client) {
+      List<String> rows = random.nextLong(rate) < SAMPLES_PER_SECOND ? new ArrayList<>() : null;
+      long sentNanos = System.nanoTime();
       client.send(
-          out -> pool.write(query, out),
+          query,
           rows,
           error -> {
-            if (rows != null && error == null) {
+            if (error == null && rows != null) {
               results.addSample(new Answer(query, sentNanos, System.nanoTime(), rows));
+            } else if (error != null && RETRIED_STATES.stream().anyMatch(error::startsWith)) {
+              results.addRefusal(number >= plan.firstMeasured());
+              if (retryAfter != null && inFlight.containsKey(number)) {
+                listener.ended(client.gateway(), System.nanoTime() - dueNanos(number), error);
+                Runnable again = () -> retry(number, query, client, error);
+                var _ = loop.schedule(again, retryAfter.toNanos(), TimeUnit.NANOSECONDS);
+                return;
+              }
             }
             end(number, error);
             pool.giveBack(client);
           });
+    }
+
+    private void retry(long number, Query query, QueryConnection client, String refusal) {
+      if (client.isOpen() && inFlight.containsKey(number)) {
+        attempt(number, query, client);
+      } else {
+        end(number, refusal);
+        pool.giveBack(client);
+      }
     }
 
     private void end(long number, @Nullable String error) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What became of the queries. Safe from any thread. Latencies are in microseconds. */
 public final class QueryResults {
-  /** The latency that a refused, failed or unanswered query is given: an hour. */
+  /** The latency that a query without an answer is given: an hour. */
   public static final long MISS_MICROS = 3_600_000_000L;
 
   private static final int DIGITS = 3;
@@ -28,6 +28,10 @@ public final class QueryResults {
   private final Recorder recent = new Recorder(MISS_MICROS, DIGITS);
   private final Map<String, Misses> misses = new ConcurrentHashMap<>();
   private final Queue<Answer> samples = new ConcurrentLinkedQueue<>();
+
+  private final LongAdder refusals = new LongAdder();
+  private final LongAdder measuredRefusals = new LongAdder();
+  private volatile long lastRefusalMillis;
 
   private record Misses(String example, LongAdder count) {}
 
@@ -74,6 +78,26 @@ public final class QueryResults {
         misses.computeIfAbsent(state, _ -> new Misses(error, new LongAdder())).count().increment();
       }
     }
+  }
+
+  /** Returns how often a query has been refused so far, in the warm-up too. */
+  public long refusals() {
+    return refusals.sum();
+  }
+
+  public long measuredRefusals() {
+    return measuredRefusals.sum();
+  }
+
+  /** Returns the wall time of the latest refusal, if there was one. */
+  public long lastRefusalMillis() {
+    return lastRefusalMillis;
+  }
+
+  void addRefusal(boolean isMeasured) {
+    refusals.increment();
+    measuredRefusals.add(isMeasured ? 1 : 0);
+    lastRefusalMillis = System.currentTimeMillis();
   }
 
   void addSample(Answer answer) {

@@ -1,7 +1,9 @@
 package io.tidemark.bench.marrowgate;
 
+import io.tidemark.bench.load.Clients;
 import io.tidemark.connectors.marketplace.Marketplace;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +28,20 @@ final class LoadOptions {
 
   @Option(names = "--connections", description = "8000 at full size. Default: 512.")
   int connections = 512;
+
+  @Option(
+      names = "--retry",
+      paramLabel = "MILLIS",
+      description = "The pause before a refused query is sent again; 0 for at once. Default: 50.")
+  int retryMillis = 50;
+
+  @Option(names = "--no-retry", description = "Gives a refused query up, and counts it as a miss.")
+  boolean noRetry;
+
+  @Option(
+      names = "--pgjdbc",
+      description = "Sends the queries through PostgreSQL's JDBC driver, which takes more CPU.")
+  boolean pgjdbc;
 
   @Option(names = "--seed", description = "Default: a new one.")
   long seed = new SecureRandom().nextLong(Long.MAX_VALUE);
@@ -79,6 +95,10 @@ final class LoadOptions {
 
   long queriesPerSecond() {
     return queries != null ? queries : rate / EVENTS_PER_QUERY;
+  }
+
+  Clients clients() {
+    return new Clients(connections, noRetry ? null : Duration.ofMillis(retryMillis), pgjdbc);
   }
 
   Marketplace.Population population() {

@@ -29,6 +29,7 @@ public final class MainJob {
                 load.queriesPerSecond(),
                 load.warmupSeconds,
                 load.backlog,
+                load.retryMillis,
                 load.retentionSeconds,
                 where.engineCores)
             .allMatch(value -> value >= 0),
@@ -41,10 +42,18 @@ public final class MainJob {
     where.needsKafka = !load.generator && !load.beside;
     try (Testbed testbed = new Testbed(where)) {
       System.out.printf("Seed %d; logs in %s%n", load.seed, testbed.dir());
-      testbed.start();
+      double readNanosBefore = Machine.randomReadNanos();
+      Run run = new Run(load, testbed, scenario);
+      testbed.start(run::createTopics);
       testbed.cluster().ifPresent(scenario::clusterStarted);
-      Outcome outcome = new Run(load, testbed, scenario).call();
-      new Report(load, where.engineCores, outcome).lines().forEach(System.out::println);
+      Outcome outcome = run.call();
+      String machine =
+          Report.format(
+              "%s; a random read of 1 GiB took %.0f ns before and %.0f ns after",
+              Machine.cpu(), readNanosBefore, Machine.randomReadNanos());
+      new Report(load, where, machine, testbed.startUp(), outcome)
+          .lines()
+          .forEach(System.out::println);
       return outcome.verdict().wrong() == 0 && outcome.drained();
     }
   }

@@ -10,12 +10,14 @@ import java.util.List;
 /**
  * All that a run measured.
  *
+ * @param allTicks one for each second, from the start of the load
  * @param ticks one for each second after the warm-up, with both ends
  * @param failures of the audit and of the queries that watch freshness
  * @param drained whether the tables came to hold every event
  */
 record Outcome(
     Schedule schedule,
+    List<Tick> allTicks,
     List<Tick> ticks,
     List<Sighting> sightings,
     QueryResults queries,

@@ -9,11 +9,13 @@ import io.tidemark.bench.load.QueryResults;
 import io.tidemark.bench.watch.Freshness;
 import io.tidemark.bench.watch.Sighting;
 import io.tidemark.bench.watch.Usage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.HdrHistogram.Histogram;
@@ -29,6 +31,9 @@ final class Report {
   private static final double GIB = 1 << 30;
 
   private final LoadOptions options;
+  private final TestbedOptions where;
+  private final String machine;
+  private final Optional<Duration> startUp;
   private final int engineCores;
   private final Outcome outcome;
   private final Tick first;
@@ -36,9 +41,17 @@ final class Report {
   private final Histogram freshness;
   private final Histogram latencies;
 
-  Report(LoadOptions options, int engineCores, Outcome outcome) {
+  Report(
+      LoadOptions options,
+      TestbedOptions where,
+      String machine,
+      Optional<Duration> startUp,
+      Outcome outcome) {
+    this.where = where;
+    this.machine = machine;
+    this.startUp = startUp;
     this.options = options;
-    this.engineCores = engineCores;
+    engineCores = where.engineCores;
     this.outcome = outcome;
     first = outcome.ticks().getFirst();
     last = outcome.ticks().getLast();
@@ -50,7 +63,7 @@ final class Report {
   static String progress(int second, Tick earlier, Tick now, Histogram latencies) {
     return format(
         "%4d s %,10.0f events/s  lag %,6d ms (producer %d)  %,7.0f queries/s  p50 %s p99 %s ms"
-            + "  %.1f cores  %.1f GiB  disk %.1f GiB",
+            + "  %,.0f refused/s  %.1f cores  %.1f GiB  disk %.1f GiB",
         second,
         (now.events() - earlier.events()) / now.secondsSince(earlier),
         now.lagMillis(),
@@ -58,6 +71,7 @@ final class Report {
         latencies.getTotalCount() / now.secondsSince(earlier),
         latency(latencies.getValueAtPercentile(50)),
         latency(latencies.getValueAtPercentile(99)),
+        (now.refusals() - earlier.refusals()) / now.secondsSince(earlier),
         now.coresSince(earlier),
         now.usage().memoryBytes() / GIB,
         now.usage().diskBytes() / GIB);
@@ -84,6 +98,8 @@ final class Report {
         List.of(
             "",
             row("run", describeRun()),
+            row("machine", machine),
+            row("start", describeStart()),
             row("events", describeEvents()),
             row("queries", describeQueries()),
             row("freshness", percentiles(freshness, Report::freshness)),
@@ -100,13 +116,40 @@ final class Report {
 
   private String describeRun() {
     return format(
-        "seed %d, %d s after %d s of warm-up, %d connections, pin %d s, %s",
+        "seed %d, %d s after %d s of warm-up, %d connections, pin %d s, %s, %s nodes%s",
         options.seed,
         options.seconds,
         options.warmupSeconds,
         options.connections,
         options.pinSeconds,
-        engineCores > 0 ? engineCores + " engine cores" : "engine not confined");
+        engineCores > 0 ? engineCores + " engine cores" : "engine not confined",
+        where.privileged ? "privileged" : "unprivileged",
+        where.nodeBuild == null ? "" : " of " + where.nodeBuild);
+  }
+
+  /** Says when the tables became fresh for good, and when the last query was refused. */
+  private String describeStart() {
+    long startMillis = outcome.allTicks().getFirst().millis();
+    long staleUntilMillis =
+        outcome.allTicks().stream()
+            .filter(tick -> tick.lagMillis() > FRESHNESS_TARGET_MILLIS)
+            .mapToLong(tick -> tick.millis() + 1000)
+            .max()
+            .orElse(startMillis);
+    QueryResults queries = outcome.queries();
+    String refusals =
+        queries.refusals() == 0
+            ? "nothing refused"
+            : queries.lastRefusalMillis() > last.millis() - 1000
+                ? format("%d refusals, which NEVER ended", queries.refusals())
+                : format(
+                    "%d refusals, which ended after %.0f s",
+                    queries.refusals(), (queries.lastRefusalMillis() - startMillis) / 1e3);
+    return startUp.map(took -> format("ready in %.1f s; ", took.toMillis() / 1e3)).orElse("")
+        + (staleUntilMillis > last.millis()
+            ? "NEVER fresh; "
+            : format("fresh after %.0f s of load; ", (staleUntilMillis - startMillis) / 1e3))
+        + refusals;
   }
 
   private double eventsPerSecond() {
@@ -123,8 +166,13 @@ final class Report {
   private String describeQueries() {
     long misses = outcome.queries().misses().values().stream().mapToLong(Long::longValue).sum();
     return format(
-        "%d queries/s of %d offered, %d missed",
-        (latencies.getTotalCount() - misses) / options.seconds, options.queriesPerSecond(), misses);
+        "%d queries/s of %d offered, %d missed, %d refusals; %s clients %s",
+        (latencies.getTotalCount() - misses) / options.seconds,
+        options.queriesPerSecond(),
+        misses,
+        outcome.queries().measuredRefusals(),
+        options.pgjdbc ? "pgjdbc" : "built-in",
+        options.noRetry ? "do not retry" : "retry after " + options.retryMillis + " ms");
   }
 
   private long medianLag(int third) {
@@ -208,6 +256,10 @@ final class Report {
     }
     if (latencies.getValueAtPercentile(99) > LATENCY_TARGET_MICROS) {
       missed.add("latency p99 within 10 ms");
+    }
+    // A query that is refused and answered at once is a miss all the same.
+    if (100 * outcome.queries().measuredRefusals() > latencies.getTotalCount()) {
+      missed.add("under 1% refused");
     }
     if (lagGrew()) {
       missed.add("level lag");

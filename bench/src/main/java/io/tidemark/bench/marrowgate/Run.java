@@ -40,24 +40,34 @@ final class Run {
   private final LoadOptions options;
   private final Testbed testbed;
   private final Scenario scenario;
-  private final List<Gateway> gateways;
   private final List<HeldEpoch> held = new ArrayList<>();
+  private List<Gateway> gateways = List.of();
 
   Run(LoadOptions options, Testbed testbed, Scenario scenario) {
     this.scenario = scenario;
     this.options = options;
     this.testbed = testbed;
-    gateways = testbed.gateways();
   }
 
-  Outcome call() throws SQLException, InterruptedException, ExecutionException {
-    Duration backlogAge = Duration.ofMillis(Math.ceilDiv(options.backlog * 1000, options.rate));
-    if (!options.generator && !options.beside) {
+  /** Comes before the cluster starts, so that nothing keeps the load from it once it is ready. */
+  void createTopics() {
+    if (options.generator || options.beside) {
+      return;
+    }
+    try {
       for (EventStream stream : EventStream.values()) {
         Duration retention =
-            scenario.retention(stream, backlogAge.plusSeconds(options.retentionSeconds));
+            scenario.retention(stream, backlogAge().plusSeconds(options.retentionSeconds));
         EventLoad.createTopics(testbed.brokers(), List.of(stream.sqlName()), PARTITIONS, retention);
       }
+    } catch (InterruptedException | ExecutionException e) {
+      throw new IllegalStateException("cannot create the topics", e);
+    }
+  }
+
+  Outcome call() throws SQLException, InterruptedException {
+    gateways = testbed.gateways();
+    if (!options.generator && !options.beside) {
       execute(Scripts.sources(testbed.brokers()));
       if (options.backlog == 0) {
         execute(Scripts.views());
@@ -65,7 +75,7 @@ final class Run {
     }
     long startMillis =
         options.start == null
-            ? System.currentTimeMillis() - backlogAge.toMillis()
+            ? System.currentTimeMillis() - backlogAge().toMillis()
             : options.start.toEpochMilli();
     Schedule schedule = new Schedule(startMillis, options.rate, PARTITIONS);
     Marketplace marketplace =
@@ -81,6 +91,10 @@ final class Run {
         epoch.close();
       }
     }
+  }
+
+  private Duration backlogAge() {
+    return Duration.ofMillis(Math.ceilDiv(options.backlog * 1000, options.rate));
   }
 
   private EpochWatcher watchFrom(long startMillis) throws InterruptedException {
@@ -132,14 +146,14 @@ final class Run {
                 marketplace,
                 gateways,
                 options.queriesPerSecond(),
-                options.connections,
+                options.clients(),
                 options.beside ? new SecureRandom().nextLong() : options.seed,
                 scenario::queryEnded)) {
       results = queries.results();
       scenario.loadStarts(
-          new Scenario.Job(marketplace, gateways, options.queriesPerSecond(), options.connections));
+          new Scenario.Job(marketplace, gateways, options.queriesPerSecond(), options.clients()));
       queries.start(Duration.ofSeconds(options.warmupSeconds), Duration.ofSeconds(options.seconds));
-      ticks = tickAway(schedule, events, watcher, results);
+      ticks = tickAway(schedule, events, watcher, queries);
       endMillis = events.finish();
       queries.finish();
       told = scenario.loadEnded();
@@ -165,13 +179,23 @@ final class Run {
                 auditor == null ? Stream.empty() : auditor.failures().stream(),
                 watcher.failures().stream())
             .toList();
-    return new Outcome(schedule, ticks, sightings, results, audits, failures, drained, verdict);
+    return new Outcome(
+        schedule,
+        ticks,
+        ticks.subList(options.warmupSeconds, ticks.size()),
+        sightings,
+        results,
+        audits,
+        failures,
+        drained,
+        verdict);
   }
 
-  /** Waits through the warm-up and the measured time, and returns the ticks of the latter. */
+  /** Waits through the warm-up and the measured time, and returns a tick for each second. */
   private List<Tick> tickAway(
-      Schedule schedule, EventSupply events, EpochWatcher watcher, QueryResults results)
+      Schedule schedule, EventSupply events, EpochWatcher watcher, QueryLoad queries)
       throws SQLException, InterruptedException {
+    QueryResults results = queries.results();
     List<Tick> ticks = new ArrayList<>();
     long startMillis = System.currentTimeMillis();
     for (int second = 0; second <= options.warmupSeconds + options.seconds; second++) {
@@ -179,13 +203,19 @@ final class Run {
       if (!scenario.expectsFaults() && !testbed.deadNodes().isEmpty()) {
         throw new IllegalStateException("these node processes died: " + testbed.deadNodes());
       }
+      queries.checkConnected();
       Offsets shown =
           watcher.latest().map(Sighting::offsets).orElseGet(() -> Offsets.dueBy(schedule, 0));
       long nowMillis = System.currentTimeMillis();
       long lagMillis = Math.max(0, nowMillis - shown.completeUntilMillis(schedule));
       ticks.add(
           new Tick(
-              nowMillis, shown.events(), lagMillis, events.behindMillis(), testbed.engineUsage()));
+              nowMillis,
+              shown.events(),
+              lagMillis,
+              events.behindMillis(),
+              results.refusals(),
+              testbed.engineUsage()));
       if (second > 0 && second % PROGRESS_SECONDS == 0) {
         Tick earlier = ticks.get(second - PROGRESS_SECONDS);
         System.out.println(Report.progress(second, earlier, ticks.getLast(), results.takeRecent()));
@@ -195,7 +225,7 @@ final class Run {
         hold();
       }
     }
-    return ticks.subList(options.warmupSeconds, ticks.size());
+    return ticks;
   }
 
   private void hold() throws SQLException {

@@ -1,6 +1,7 @@
 package io.tidemark.bench.marrowgate;
 
 import io.tidemark.bench.load.Answer;
+import io.tidemark.bench.load.Clients;
 import io.tidemark.bench.watch.Auditor;
 import io.tidemark.bench.watch.Sighting;
 import io.tidemark.bench.wire.Gateway;
@@ -19,7 +20,7 @@ public interface Scenario {
 
   /** The job that is running. */
   record Job(
-      Marketplace marketplace, List<Gateway> gateways, long queriesPerSecond, int connections) {}
+      Marketplace marketplace, List<Gateway> gateways, long queriesPerSecond, Clients clients) {}
 
   /** Answers that the job checks along with its own. */
   record Told(List<Answer> answers, List<Auditor.Audit> audits) {}

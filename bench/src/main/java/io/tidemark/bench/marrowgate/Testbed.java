@@ -8,10 +8,12 @@ import io.tidemark.bench.watch.Usage;
 import io.tidemark.bench.wire.Gateway;
 import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.KafkaBroker;
+import io.tidemark.testkit.Launcher;
 import io.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +34,7 @@ public final class Testbed implements AutoCloseable {
   private @Nullable KafkaBroker broker;
   private @Nullable LocalCluster cluster;
   private CpuSplit cpus = CpuSplit.of(0);
+  private @Nullable Duration startUp;
   private boolean closed;
 
   public Testbed(TestbedOptions options) throws IOException {
@@ -44,12 +47,18 @@ public final class Testbed implements AutoCloseable {
   }
 
   public void start() {
+    start(() -> {});
+  }
+
+  /** Starts the broker, runs what the load needs of it, and only then starts the cluster. */
+  void start(Runnable withBroker) {
     // An interrupted run must not leave gigabytes behind.
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "clear-testbed"));
     cpus = CpuSplit.of(options.engineCores);
     cpus.leaveEngineCpus();
     boolean startsKafka = options.brokers == null && options.needsKafka;
     if (!startsKafka && !options.gateways.isEmpty()) {
+      withBroker.run();
       return;
     }
     // A scenario may double the nodes.
@@ -69,13 +78,23 @@ public final class Testbed implements AutoCloseable {
                   new KafkaBroker.Options(
                       kafkaDir, kafkaPort, kafkaPort + 1, KAFKA_HEAP_MIB, null, settings)));
     }
+    withBroker.run();
     if (options.gateways.isEmpty()) {
+      long startNanos = System.nanoTime();
       cluster =
           LocalCluster.start(
               dir.resolve("cluster"),
               new LocalCluster.Options(
-                  options.nodes, port, memory(), options.shards, cpus.engine(), ""));
+                  options.nodes, port, memory(), options.shards, cpus.engine(), ""),
+              new Launcher(options.nodeBuild, !options.privileged),
+              Map.of());
+      startUp = Duration.ofNanos(System.nanoTime() - startNanos);
     }
+  }
+
+  /** Returns how long the cluster took to be ready, if it was started here. */
+  Optional<Duration> startUp() {
+    return Optional.ofNullable(startUp);
   }
 
   public Path dir() {

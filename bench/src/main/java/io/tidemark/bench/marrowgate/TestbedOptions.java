@@ -37,6 +37,18 @@ public final class TestbedOptions {
       description = "Where to make the broker's folder, such as /dev/shm. Default: as --dir.")
   @Nullable Path kafkaDir;
 
+  @Option(
+      names = "--node-build",
+      paramLabel = "DIR",
+      description = "Runs the nodes of the checkout in this folder, to time another commit.")
+  @Nullable Path nodeBuild;
+
+  @Option(
+      names = "--privileged",
+      description =
+          "Leaves the nodes this user's rights and priority limit. Default: they get neither.")
+  boolean privileged;
+
   @Option(names = "--keep", description = "Keeps the nodes' data. Their logs are always kept.")
   boolean keep;
 

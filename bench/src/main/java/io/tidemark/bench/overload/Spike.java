@@ -45,7 +45,7 @@ final class Spike implements Trouble {
             job.marketplace(),
             job.gateways(),
             (FACTOR - 1) * normalRate,
-            job.connections(),
+            job.clients(),
             new SecureRandom().nextLong(),
             stage.queries());
   }

@@ -3,6 +3,7 @@ package io.tidemark.bench.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.bench.load.Answer;
+import io.tidemark.bench.load.Clients;
 import io.tidemark.bench.load.EventJson;
 import io.tidemark.bench.load.Query;
 import io.tidemark.bench.load.QueryLoad;
@@ -85,7 +86,14 @@ class CheckerTest {
     List<Answer> answers;
     List<Sighting> sightings;
     try (EpochWatcher watcher = new EpochWatcher(List.of(gateway), PARTITIONS);
-        QueryLoad load = new QueryLoad(MARKETPLACE, List.of(gateway), 200, 3, 1, (_, _, _) -> {})) {
+        QueryLoad load =
+            new QueryLoad(
+                MARKETPLACE,
+                List.of(gateway),
+                200,
+                new Clients(3, null, false),
+                1,
+                (_, _, _) -> {})) {
       assertThat(watcher.awaitIncluding(OFFSETS, Duration.ofMinutes(1))).isTrue();
       load.start(Duration.ZERO, Duration.ofSeconds(2));
       load.finish();

@@ -69,7 +69,9 @@ public final class PendingDdl {
     return catalog;
   }
 
-  /** Returns the catalog that writes run with. It lacks new views and indexes, which have no rows. */
+  /**
+   * Returns the catalog that writes run with. It lacks new views and indexes, which have no rows.
+   */
   Catalog catalogForWrites() {
     return catalog.removing(
         catalog.views().map(Relation.View::id).filter(this::isProvisional).toList());

@@ -24,7 +24,6 @@ final class Conversation implements AutoCloseable {
   /** How long cancelled DDL waits to learn whether it took effect. */
   private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(5);
 
-
   private final Client client;
   private final Session session;
   private final EventLoop loop;

@@ -114,7 +114,8 @@ final class Inbox {
 
   /** A Close that fails rolls back what came before it, so it is more than a close. */
   private boolean isValidClose(int at) {
-    Message close = new Message(bytes.slice(at + HEADER_BYTES, bytes.getInt(at + 1) - Integer.BYTES));
+    Message close =
+        new Message(bytes.slice(at + HEADER_BYTES, bytes.getInt(at + 1) - Integer.BYTES));
     try {
       close.namesPortal();
       close.string();

@@ -20,7 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What pgjdbc is told of a transaction with DDL agrees with what that did, and repeats no secret. */
+/**
+ * What pgjdbc is told of a transaction with DDL agrees with what that did, and repeats no secret.
+ */
 class AllOrNothingTest {
   private static LocalCluster cluster;
 
