@@ -84,13 +84,27 @@ final class EpochSummary {
   }
 
   private long[] offsets(EpochPlan.Feed feed, @Nullable RelationId view) {
+    return oneForEachPartition(
+        readings(feed, view).map(Reading::offsets),
+        feed.starts().length,
+        "source " + feed.source() + " in " + planned.plan().stamp());
+  }
+
+  /** Joins the readers' offsets, and throws if events would be skipped or counted twice. */
+  static long[] oneForEachPartition(
+      Stream<? extends Map<Integer, Long>> readers, int partitions, String source) {
     SortedMap<Integer, Long> reported = new TreeMap<>();
-    readings(feed, view).forEach(reading -> reported.putAll(reading.offsets()));
-    if (reported.size() != feed.starts().length) {
+    readers.forEach(offsets ->
+        offsets.forEach((partition, offset) -> {
+          if (reported.put(partition, offset) != null) {
+            throw new InvariantViolation(
+                "two readers have read partition %d of %s".formatted(partition, source));
+          }
+        }));
+    if (reported.size() != partitions || !reported.tailMap(partitions).isEmpty()) {
       throw new InvariantViolation(
-          "%s has offsets for partitions %s of the %d of source %s"
-              .formatted(
-                  planned.plan().stamp(), reported.keySet(), feed.starts().length, feed.source()));
+          "there are offsets for partitions %s of the %d of %s"
+              .formatted(reported.keySet(), partitions, source));
     }
     return reported.values().stream().mapToLong(Long::longValue).toArray();
   }

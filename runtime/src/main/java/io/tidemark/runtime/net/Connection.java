@@ -103,6 +103,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     end(welcomed ? End.BROKEN : End.UNREACHABLE, reason);
   }
 
+  /** Ends this connection so that the next one takes over its messages at once. */
+  void renew() {
+    end(End.BROKEN, "this node has more to say in its hello");
+  }
+
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     this.context = context;

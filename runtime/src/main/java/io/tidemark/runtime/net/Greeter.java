@@ -1,13 +1,14 @@
 package io.tidemark.runtime.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.tidemark.runtime.Receivers;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiPredicate;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,10 +21,13 @@ final class Greeter extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final Sockets sockets;
   private final Receivers receivers;
-  private final Consumer<Hello> admission;
+  private final BiPredicate<Hello, Channel> admission;
 
-  /** The admission refuses by throwing an {@link IllegalArgumentException} with its reason. */
-  Greeter(Sockets sockets, Receivers receivers, Consumer<Hello> admission) {
+  /**
+   * The admission refuses by throwing an {@link IllegalArgumentException} with its reason, or
+   * returns false if it cannot tell yet.
+   */
+  Greeter(Sockets sockets, Receivers receivers, BiPredicate<Hello, Channel> admission) {
     this.sockets = sockets;
     this.receivers = receivers;
     this.admission = admission;
@@ -48,7 +52,10 @@ final class Greeter extends SimpleChannelInboundHandler<ByteBuf> {
     Hello hello;
     try {
       hello = Hello.read(frame);
-      admission.accept(hello);
+      if (!admission.test(hello, context.channel())) {
+        context.close();
+        return;
+      }
     } catch (IllegalArgumentException refusal) {
       LOG.warn(
           "Refusing a connection from {}: {}",

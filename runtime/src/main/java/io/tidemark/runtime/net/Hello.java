@@ -14,9 +14,16 @@ import java.nio.charset.StandardCharsets;
  * two bytes, and the protocol's version comes first, so that any version can refuse any other.
  */
 record Hello(
-    String protocol, String clusterId, NodeId from, Address address, NodeId to, Channel channel) {
+    String protocol,
+    String clusterId,
+    Creation creation,
+    boolean stopping,
+    NodeId from,
+    Address address,
+    NodeId to,
+    Channel channel) {
   private static final int MAGIC = 0x54444d4b;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int MAX_BYTES = 4096;
 
   static LengthFieldBasedFrameDecoder newFrameDecoder() {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,22 +21,24 @@ final class Link {
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
 
   private final Sockets sockets;
-  private final Hello hello;
+  private final Supplier<Hello> greeting;
   private final EventLoop loop;
   private final Outbox outbox;
   private final AtomicBoolean flushDue = new AtomicBoolean();
   private final AtomicBoolean overflowing = new AtomicBoolean();
   private final Map<Address, String> lastFailures = new HashMap<>();
+  private volatile Hello hello;
   private List<Address> addresses;
   private Address address;
   private volatile @Nullable Connection connection;
   private volatile boolean lastAttemptFailed;
   private boolean resting;
 
-  Link(Sockets sockets, Hello hello, List<Address> addresses) {
+  Link(Sockets sockets, Supplier<Hello> greeting, List<Address> addresses) {
+    hello = greeting.get();
     Traffic traffic = Traffic.of(hello.channel());
     this.sockets = sockets;
-    this.hello = hello;
+    this.greeting = greeting;
     this.addresses = addresses;
     address = addresses.getFirst();
     loop = sockets.nextLoop(traffic);
@@ -71,6 +74,15 @@ final class Link {
     });
   }
 
+  /** Connects anew, so that the peer judges the present hello. Safe from any thread. */
+  void greetAgain() {
+    onLoop(() -> {
+      if (connection != null) {
+        connection.renew();
+      }
+    });
+  }
+
   /** Safe from any thread. */
   boolean isUnreachable() {
     Connection current = connection;
@@ -91,6 +103,7 @@ final class Link {
 
   private void connect() {
     Address target = address;
+    hello = greeting.get();
     var attempt = new Connection(hello, outbox, (end, reason) -> ended(target, end, reason));
     connection = attempt;
     // A slow name server must not hold up the loop's other connections.

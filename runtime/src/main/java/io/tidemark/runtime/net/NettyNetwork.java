@@ -27,11 +27,13 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   private final String protocol;
   private final String clusterId;
+  private final CreationGuard guard;
   private final NodeId self;
   private final Address advertised;
   private final Sockets sockets;
   private final Receivers receivers = new Receivers();
   private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
+  private volatile boolean stopping;
 
   /**
    * Starts listening.
@@ -44,6 +46,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   public NettyNetwork(
       String protocol,
       String clusterId,
+      CreationGuard guard,
       NodeId self,
       Address listen,
       Address advertised,
@@ -51,6 +54,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     sockets = new Sockets(tls);
     this.protocol = protocol;
     this.clusterId = clusterId;
+    this.guard = guard;
     this.self = self;
     var bound =
         sockets
@@ -83,6 +87,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   /** Returns where others reach this node. */
   public Address address() {
     return advertised;
+  }
+
+  /** From now on, nodes with empty folders do not join the cluster through this one. */
+  public void announceStop() {
+    stopping = true;
   }
 
   @Override
@@ -128,7 +137,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     peers.computeIfAbsent(node, _ -> new Peer(node, address)).moveTo(address);
   }
 
-  private void admit(Hello hello) {
+  private boolean admit(Hello hello, io.netty.channel.Channel socket) {
     if (!hello.clusterId().equals(clusterId)) {
       throw new IllegalArgumentException(
           "this node belongs to cluster " + clusterId + ", not " + hello.clusterId());
@@ -141,7 +150,15 @@ public final class NettyNetwork implements Network, AutoCloseable {
     if (!hello.to().equals(self)) {
       throw new IllegalArgumentException("this node is " + self + ", not " + hello.to());
     }
+    CreationGuard.Verdict verdict = guard.admit(hello, socket);
+    if (verdict == CreationGuard.Verdict.TOO_EARLY) {
+      return false;
+    }
+    if (verdict == CreationGuard.Verdict.ACCEPTED_WITH_NEWS) {
+      peers.values().forEach(Peer::greetAgain);
+    }
     introduce(hello.from(), hello.address());
+    return true;
   }
 
   private final class Peer {
@@ -161,6 +178,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
       return link == null ? addLink(channel) : link;
     }
 
+    synchronized void greetAgain() {
+      links.values().forEach(Link::greetAgain);
+    }
+
     synchronized void moveTo(Address newAddress) {
       if (!newAddress.equals(addresses.getFirst())) {
         addresses =
@@ -178,7 +199,16 @@ public final class NettyNetwork implements Network, AutoCloseable {
           _ ->
               new Link(
                   sockets,
-                  new Hello(protocol, clusterId, self, advertised, id, channel),
+                  () ->
+                      new Hello(
+                          protocol,
+                          clusterId,
+                          guard.creation(),
+                          stopping,
+                          self,
+                          advertised,
+                          id,
+                          channel),
                   addresses));
     }
   }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tidemark.runtime.Disk;
+import io.tidemark.runtime.net.Creation;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ final class DataFolder implements AutoCloseable {
   private final Disk disk;
   private final Path path;
   private final FileChannel lock;
+  private final Identity identity;
 
   /** Marks a folder without an identity as this node's, and refuses one that has another. */
   DataFolder(Path folder, Identity owner) {
@@ -33,7 +35,8 @@ final class DataFolder implements AutoCloseable {
       if (Io.get("lock", path, () -> lock.tryLock() == null)) {
         throw refusal("is in use by another process");
       }
-      claim(owner);
+      identity = claim(owner);
+      SystemDisk.hideContents(path);
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -44,35 +47,47 @@ final class DataFolder implements AutoCloseable {
     return disk;
   }
 
+  /** Returns what the folder said of the cluster's creation when it was opened. */
+  Creation creation() {
+    return identity.creation();
+  }
+
+  void record(Creation creation) {
+    disk.replace(IDENTITY, identity.with(creation).toFile());
+  }
+
   @Override
   public void close() {
     Io.run("unlock", path, lock::close);
     HELD.remove(path);
   }
 
-  private void claim(Identity owner) {
+  private Identity claim(Identity owner) {
+    Identity claimed = owner;
     byte[] found = disk.list().contains(IDENTITY) ? disk.readAll(IDENTITY) : new byte[0];
     if (found.length > 0) {
-      Identity identity =
+      Identity stored =
           Identity.parse(found)
               .orElseThrow(() ->
                   refusal(
                       "has an unreadable file \"identity\"; delete that file if the folder belongs to "
                           + owner));
-      if (identity.format() != owner.format()) {
+      if (stored.format() > owner.format()) {
         throw refusal(
             "has format "
-                + identity.format()
-                + ", and this version reads only format "
+                + stored.format()
+                + ", and this version reads formats up to "
                 + owner.format());
       }
-      if (!identity.equals(owner)) {
-        throw refusal("belongs to " + identity + ", not to " + owner);
+      if (!stored.with(owner.creation()).equals(owner)) {
+        throw refusal("belongs to " + stored + ", not to " + owner);
       }
+      claimed = owner.with(stored.creation());
     }
-    if (!Arrays.equals(found, owner.toFile())) {
-      disk.replace(IDENTITY, owner.toFile());
+    if (!Arrays.equals(found, claimed.toFile())) {
+      disk.replace(IDENTITY, claimed.toFile());
     }
+    return claimed;
   }
 
   private IllegalStateException refusal(String reason) {

@@ -8,18 +8,28 @@ import io.tidemark.runtime.Disk;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A folder of the file system. */
 public final class SystemDisk implements Disk {
+  private static final Logger LOG = LoggerFactory.getLogger(SystemDisk.class);
   private static final FileAttribute<?> OWNER_ONLY =
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
+  private static final FileAttribute<?> OWNER_ONLY_FILE =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
   private final Path folder;
 
@@ -55,10 +65,7 @@ public final class SystemDisk implements Disk {
     // Truncating instead would take the bytes from under whoever has the old file open.
     delete(name);
     Path path = folder.resolve(name);
-    return Io.get(
-        "create",
-        path,
-        () -> new SystemFile(path, FileChannel.open(path, CREATE_NEW, READ, WRITE)));
+    return Io.get("create", path, () -> new SystemFile(path, createFile(path)));
   }
 
   @Override
@@ -111,6 +118,39 @@ public final class SystemDisk implements Disk {
     } else if (Files.isWritable(parent) && Files.isReadable(parent)) {
       // Whoever made it may not have synced, or was killed first.
       sync(parent);
+    }
+  }
+
+  /** Creates a file that only its owner may read, whatever its folder allows. */
+  public static FileChannel createFile(Path file) throws IOException {
+    return FileChannel.open(file, Set.of(CREATE_NEW, READ, WRITE), OWNER_ONLY_FILE);
+  }
+
+  /**
+   * Takes from other users all rights to the files and folders in a folder. The folder itself may
+   * be a mount point that belongs to someone else.
+   */
+  public static void hideContents(Path folder) {
+    Io.run(
+        "protect",
+        folder,
+        () -> {
+          try (DirectoryStream<Path> entries = Files.newDirectoryStream(folder)) {
+            for (Path entry : entries) {
+              hide(entry);
+            }
+          }
+        });
+  }
+
+  private static void hide(Path entry) throws IOException {
+    try {
+      Set<PosixFilePermission> rights = Files.getPosixFilePermissions(entry);
+      if (rights.retainAll(PosixFilePermissions.fromString("rwx------"))) {
+        Files.setPosixFilePermissions(entry, rights);
+      }
+    } catch (FileSystemException e) {
+      LOG.warn("Other users may be able to read {}: {}", entry, e.toString());
     }
   }
 

@@ -6,6 +6,8 @@ import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
 import io.tidemark.runtime.net.Address;
+import io.tidemark.runtime.net.Creation;
+import io.tidemark.runtime.net.CreationGuard;
 import io.tidemark.runtime.net.NettyNetwork;
 import io.tidemark.runtime.net.PeerTls;
 import io.tidemark.types.NodeId;
@@ -18,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,6 +80,7 @@ public final class SystemPlatform implements Platform, AutoCloseable {
       new RightOfWay(LANE_NICENESS, () -> loops.stream().mapToLong(ThreadLoop::heavyNanos).sum());
   private final Consumer<Throwable> onHalt;
   private final DataFolder folder;
+  private final CreationGuard guard;
   private final NettyNetwork network;
 
   /**
@@ -97,12 +101,15 @@ public final class SystemPlatform implements Platform, AutoCloseable {
     folder =
         new DataFolder(
             settings.dataFolder(),
-            new Identity(Identity.FORMAT, settings.clusterId(), settings.node().name()));
+            new Identity(
+                Identity.FORMAT, settings.clusterId(), settings.node().name(), Creation.UNKNOWN));
+    guard = new CreationGuard(folder.creation(), folder::record);
     try {
       network =
           new NettyNetwork(
               settings.protocol(),
               settings.clusterId(),
+              guard,
               settings.node(),
               listen,
               advertised,
@@ -116,6 +123,16 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   /** Returns where others reach this node, as {@code host:port}. */
   public String address() {
     return network.address().toString();
+  }
+
+  /** Records how the node's cluster is being created, before the node's first start. */
+  public void recordCreation(UnaryOperator<Creation> change) {
+    guard.learn(change.apply(guard.creation()));
+  }
+
+  /** From now on, nodes with empty folders do not join the cluster through this one. */
+  public void announceStop() {
+    network.announceStop();
   }
 
   @Override

@@ -197,17 +197,26 @@ class NettyNetworkTest {
   @Test
   void refusesOtherClustersOtherAddresseesAndOtherVersions() throws Exception {
     byte[] newerVersion = hello("test", BOB);
-    newerVersion[9] = 2;
+    newerVersion[9] = 3;
 
     assertThat(answerTo(hello("test", BOB))).isEmpty();
     assertThat(answerTo(hello("other", BOB)))
         .isEqualTo("this node belongs to cluster test, not other");
     assertThat(answerTo(hello("test", new NodeId("cy")))).isEqualTo("this node is bob, not cy");
-    assertThat(answerTo(newerVersion)).isEqualTo("this node speaks protocol version 1, not 2");
+    assertThat(answerTo(newerVersion)).isEqualTo("this node speaks protocol version 2, not 3");
     assertThat(
             answerTo(
                 ByteBufUtil.getBytes(
-                    new Hello("1.b", "test", ANN, ann.address(), BOB, Channel.DATA).toFrame())))
+                    new Hello(
+                            "1.b",
+                            "test",
+                            Creation.UNKNOWN,
+                            false,
+                            ANN,
+                            ann.address(),
+                            BOB,
+                            Channel.DATA)
+                        .toFrame())))
         .startsWith("bob has protocol version 1.a and ann has 1.b");
     assertThat(answerTo(new byte[] {0, 0})).isEqualTo("this port serves only Tidemark's nodes");
   }
@@ -230,7 +239,15 @@ class NettyNetworkTest {
   }
 
   private NettyNetwork start(NodeId node, Address address) {
-    networks.add(new NettyNetwork("1.a", "test", node, address, address, null));
+    networks.add(
+        new NettyNetwork(
+            "1.a",
+            "test",
+            new CreationGuard(Creation.UNKNOWN, _ -> {}),
+            node,
+            address,
+            address,
+            null));
     return networks.getLast();
   }
 
@@ -249,7 +266,8 @@ class NettyNetworkTest {
 
   private byte[] hello(String clusterId, NodeId to) {
     return ByteBufUtil.getBytes(
-        new Hello("1.a", clusterId, ANN, ann.address(), to, Channel.DATA).toFrame());
+        new Hello("1.a", clusterId, Creation.UNKNOWN, false, ANN, ann.address(), to, Channel.DATA)
+            .toFrame());
   }
 
   private String answerTo(byte[] hello) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.net.Creation;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import java.io.IOException;
@@ -49,6 +50,22 @@ class SystemPlatformTest {
   }
 
   @Test
+  void aFolderThatOthersMayEnterShowsThemNothing() throws IOException {
+    Path old = Files.writeString(folder.resolve("origin"), "password");
+    Files.setPosixFilePermissions(old, PosixFilePermissions.fromString("rw-r--r--"));
+
+    try (var platform = open("ann", "blue")) {
+      platform.disk().replace("new", new byte[1]);
+    }
+
+    for (String name : new SystemDisk(folder).list()) {
+      assertThat(Files.getPosixFilePermissions(folder.resolve(name)))
+          .as(name)
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+  }
+
+  @Test
   void refusesTheFolderOfAnotherNodeClusterOrFormat() throws IOException {
     open("ann", "blue").close();
 
@@ -57,13 +74,14 @@ class SystemPlatformTest {
             "belongs to node ann of cluster blue, not to node bob of cluster blue");
     assertThatThrownBy(() -> open("ann", "red"))
         .hasMessageEndingWith("not to node ann of cluster red");
-    Files.write(folder.resolve("identity"), new Identity(2, "blue", "ann").toFile());
-    assertThatThrownBy(() -> open("ann", "blue")).hasMessageContaining("has format 2");
+    Files.write(
+        folder.resolve("identity"), new Identity(3, "blue", "ann", Creation.UNKNOWN).toFile());
+    assertThatThrownBy(() -> open("ann", "blue")).hasMessageContaining("has format 3");
   }
 
   @Test
   void anIdentitySurvivesDamageToAnyByte() {
-    var identity = new Identity(1, "blue", "ann");
+    var identity = new Identity(2, "blue", "ann", Creation.restoredFrom(7));
     for (int position = 0; position < identity.toFile().length; position++) {
       byte[] file = identity.toFile();
       file[position] ^= 1;

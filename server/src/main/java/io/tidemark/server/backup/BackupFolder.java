@@ -1,8 +1,5 @@
 package io.tidemark.server.backup;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.tidemark.protocol.Origin;
 import io.tidemark.query.BackupPages;
 import io.tidemark.runtime.Codec;
@@ -105,7 +102,7 @@ public record BackupFolder(Path path) {
 
   private <E extends Exception> void write(String name, long tag, Blocks<E> blocks)
       throws IOException, E {
-    try (FileChannel file = FileChannel.open(path.resolve(name), CREATE_NEW, WRITE);
+    try (FileChannel file = SystemDisk.createFile(path.resolve(name));
         QuickGzip gzip = new QuickGzip(Channels.newOutputStream(file))) {
       DataOutputStream out = new DataOutputStream(gzip);
       out.writeInt(FORMAT);

@@ -30,6 +30,11 @@ public final class Restore {
     return origin;
   }
 
+  /** Returns the random number that tells this backup from all others. */
+  public long backupId() {
+    return manifest.id();
+  }
+
   /** Loads one of several workers' equal shares of the shards. They count from 0. */
   public void load(Loader loader, int share, int shares) {
     int count = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());

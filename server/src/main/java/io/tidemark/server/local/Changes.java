@@ -84,7 +84,7 @@ public final class Changes {
                 "SELECT name || ' is ' || state FROM tidemark.nodes WHERE state NOT IN ('up', 'drained')")) {
       return rows.next() ? rows.getString(1) : "";
     } catch (SQLException e) {
-      return String.valueOf(e.getMessage());
+      return LocalSql.obstacle(e);
     }
   }
 

@@ -6,14 +6,28 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Set;
 
 /** Connects to a gateway on this machine, with the password in PGPASSWORD if it asks for one. */
 public final class LocalSql {
+  /** The driver's SQLSTATE for a missing password, and the gateway's for a wrong one. */
+  private static final Set<String> REFUSED_LOGIN = Set.of("08004", "28P01");
+
   private LocalSql() {}
 
   public static Connection connect(int port, Duration timeout) throws SQLException {
     return connect(
         new InetSocketAddress(InetAddress.ofLiteral(ClusterDescription.HOST), port), timeout);
+  }
+
+  /** Says why a gateway does not answer yet, and throws if waiting cannot help. */
+  static String obstacle(SQLException failure) {
+    if (REFUSED_LOGIN.contains(String.valueOf(failure.getSQLState()))) {
+      throw new CommandFailure(
+          "cannot log in to the running nodes. Put the password of the user tidemark in PGPASSWORD. "
+              + failure.getMessage());
+    }
+    return String.valueOf(failure.getMessage());
   }
 
   /** Takes a timeout of zero for none. */

@@ -27,8 +27,12 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
     return config.roles().contains(Role.GATEWAY);
   }
 
+  Path logFolder() {
+    return clusterFolder.resolve("logs");
+  }
+
   Path logFile() {
-    return clusterFolder.resolve("logs").resolve(config.name() + ".log");
+    return logFolder().resolve(config.name() + ".log");
   }
 
   Path pidFile() {

@@ -3,6 +3,7 @@ package io.tidemark.server.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import io.tidemark.runtime.system.SystemDisk;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Writer;
@@ -35,10 +36,13 @@ final class NodeSession implements AutoCloseable {
             .start();
     script = shell.outputWriter(UTF_8);
     reports = shell.inputReader(UTF_8);
+    // Logs and crash reports can quote rows and statements.
+    script.write("umask 077\n");
   }
 
   void start(NodeProcess node) throws IOException {
-    Files.createDirectories(node.logFile().getParent());
+    SystemDisk.createDurably(node.logFolder());
+    SystemDisk.hideContents(node.logFolder());
     Files.createDirectories(node.pidFile().getParent());
     String pid = node.config().name() + ".pid";
     script.write(

@@ -56,7 +56,7 @@ final class Readiness {
       statement.execute("SELECT current_epoch()");
       return Optional.empty();
     } catch (SQLException e) {
-      return Optional.of(String.valueOf(e.getMessage()));
+      return Optional.of(LocalSql.obstacle(e));
     }
   }
 

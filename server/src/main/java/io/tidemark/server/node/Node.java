@@ -7,6 +7,7 @@ import io.tidemark.coordinator.OriginFile;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.GatewayLimits;
 import io.tidemark.protocol.Role;
+import io.tidemark.runtime.net.Creation;
 import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.server.backup.Restore;
 import io.tidemark.server.http.HttpPort;
@@ -41,6 +42,9 @@ public final class Node implements AutoCloseable {
   public static void format(NodeConfig config) {
     try (SystemPlatform platform = platform(config)) {
       ReplicatedLogs.create(platform.disk(), List.copyOf(config.coordinators().keySet()));
+      long random = platform.newRandom().nextLong();
+      platform.recordCreation(
+          known -> known.foundedBy(config.name(), config.coordinators().keySet(), random));
     }
   }
 
@@ -50,6 +54,7 @@ public final class Node implements AutoCloseable {
    */
   public static void restore(NodeConfig config, Restore backup, int share, int shares) {
     try (SystemPlatform platform = platform(config)) {
+      platform.recordCreation(_ -> Creation.restoredFrom(backup.backupId()));
       if (config.roles().contains(Role.COORDINATOR)) {
         OriginFile.write(platform.disk(), backup.origin());
       }
@@ -99,6 +104,7 @@ public final class Node implements AutoCloseable {
 
   /** Hands the node's duties over and lets its sessions end, and then stops it. */
   public void retire() {
+    platform.announceStop();
     attendance.leave().join();
     try {
       if (gateway.isPresent()) {

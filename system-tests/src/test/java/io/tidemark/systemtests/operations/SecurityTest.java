@@ -201,6 +201,19 @@ class SecurityTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"", "wrong"})
+  @Timeout(60)
+  void restartWithoutThePasswordSaysSoAndStopsNothing(String given) {
+    var before = cluster.status();
+    ProcessBuilder restart =
+        Commands.tidemark("cluster", "restart", "--dir=" + dir.resolve("cluster"));
+    restart.environment().compute("PGPASSWORD", (_, _) -> given.isEmpty() ? null : given);
+
+    assertThat(Commands.run(restart).errors()).contains("PGPASSWORD");
+    assertThat(cluster.status()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"--listen", "--sql", "--http"})
   void nodeWithoutCredentialsRefusesToListenBeyondLoopback(String option) {
     Path data = dir.resolve("exposed");

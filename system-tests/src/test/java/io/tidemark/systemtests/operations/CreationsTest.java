@@ -1,0 +1,117 @@
+package io.tidemark.systemtests.operations;
+
+import static io.tidemark.systemtests.operations.Sql.run;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.testkit.Commands;
+import io.tidemark.testkit.FreePorts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster is replaced by its own backup, under the same id, while one old node still runs. */
+@Timeout(180)
+class CreationsTest {
+  @TempDir Path dir;
+
+  private final int port = FreePorts.range(4);
+  private final List<Process> processes = new ArrayList<>();
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    for (Process process : processes) {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void aLeftoverNodeIsRefusedUntilItsFolderIsEmptiedAndNoSecretIsReadable() throws Exception {
+    Path backup = dir.resolve("backup");
+    Process old = start("a", 0, "old", "--create-cluster");
+    Process leftover = start("g", 2, "gateway", "--roles=gateway");
+    awaitSql(2, "SELECT current_epoch()");
+    awaitSql(2, "CREATE TABLE kept (n int)");
+    Commands.run(Commands.tidemark("backup", "--gateway=" + port, "--dir=" + backup))
+        .checkedOutput();
+    old.destroyForcibly().waitFor();
+
+    Path restored = Files.createDirectory(dir.resolve("restored"));
+    Files.setPosixFilePermissions(restored, PosixFilePermissions.fromString("rwxr-xr-x"));
+    start("a", 0, "restored", "--create-cluster", "--restore=" + backup);
+    awaitSql(0, "SELECT current_epoch()");
+    awaitSql(0, "INSERT INTO kept VALUES (7)");
+
+    assertThatThrownBy(() -> query(2, "SELECT n FROM kept"))
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("57P03"));
+    assertThat(dir.resolve("gateway.log")).content().contains("both created with the id shop");
+    assertOnlyTheOwnerMayRead(restored);
+    assertOnlyTheOwnerMayRead(backup);
+
+    leftover.destroyForcibly().waitFor();
+    start("g", 2, "emptied", "--roles=gateway");
+    assertThat(awaitSql(2, "SELECT n FROM kept")).isEqualTo("7");
+  }
+
+  private static void assertOnlyTheOwnerMayRead(Path folder) throws IOException {
+    try (Stream<Path> entries = Files.list(folder)) {
+      for (Path entry : entries.toList()) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(entry)))
+            .as(entry.toString())
+            .endsWith("------");
+      }
+    }
+  }
+
+  private Process start(String name, int offset, String folder, String... options)
+      throws IOException {
+    ProcessBuilder node =
+        Commands.tidemark(
+            "node",
+            "--name=" + name,
+            "--cluster-id=shop",
+            "--data-dir=" + dir.resolve(folder),
+            "--coordinators=a=" + (port + 1),
+            "--sql=" + (port + offset),
+            "--listen=" + (port + offset + 1),
+            "--shards=4",
+            "--memory=512m");
+    node.command().addAll(List.of(options));
+    processes.add(
+        node.redirectErrorStream(true)
+            .redirectOutput(dir.resolve(folder + ".log").toFile())
+            .start());
+    return processes.getLast();
+  }
+
+  private String awaitSql(int offset, String sql) throws InterruptedException {
+    while (true) {
+      try {
+        return query(offset, sql);
+      } catch (SQLException e) {
+        assertThat(e.getSQLState()).as(e.getMessage()).isIn("08001", "57P03");
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  private String query(int offset, String sql) throws SQLException {
+    try (Connection connection =
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:%d/tidemark?user=tidemark".formatted(port + offset))) {
+      return run(connection, sql);
+    }
+  }
+}
