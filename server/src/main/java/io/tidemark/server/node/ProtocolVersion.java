@@ -1,5 +1,6 @@
 package io.tidemark.server.node;
 
+import java.time.zone.ZoneRulesProvider;
 import io.tidemark.consensus.wire.Letter;
 import io.tidemark.coordinator.state.LogRecord;
 import io.tidemark.plan.Statement;
@@ -27,7 +28,7 @@ final class ProtocolVersion {
    */
   private static final int REVISION = 1;
 
-  /** The revision, and a checksum of the messages' schema that nobody has to remember to change. */
+  /** The revision, a checksum of the messages' schema that nobody has to remember to change, and the release of the time zone rules, without which one key could mean two days. */
   static final String CURRENT =
       REVISION
           + "."
@@ -49,7 +50,9 @@ final class ProtocolVersion {
                           DataMessage.class,
                           CopyMessage.class,
                           Fragment.class,
-                          Statement.Write.class)));
+                          Statement.Write.class)))
+          + "."
+          + ZoneRulesProvider.getVersions("UTC").lastKey();
 
   private ProtocolVersion() {}
 }
