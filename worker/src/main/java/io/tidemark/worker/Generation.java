@@ -134,7 +134,7 @@ final class Generation {
     }
     return pipeline == null
         ? ToCoordinator.Work.idle(number(), copies.awaitedLeaders())
-        : pipeline.work(copies.awaitedLeaders());
+        : pipeline.work(copies.awaitedLeaders(), copies.owedStep());
   }
 
   private void rollBack(Placement entered, int shard) {

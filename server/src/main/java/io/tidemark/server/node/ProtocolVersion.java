@@ -1,6 +1,5 @@
 package io.tidemark.server.node;
 
-import java.time.zone.ZoneRulesProvider;
 import io.tidemark.consensus.wire.Letter;
 import io.tidemark.coordinator.state.LogRecord;
 import io.tidemark.plan.Statement;
@@ -17,6 +16,7 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Schema;
 import io.tidemark.worker.DataMessage;
 import io.tidemark.worker.copies.CopyMessage;
+import java.time.zone.ZoneRulesProvider;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -28,7 +28,10 @@ final class ProtocolVersion {
    */
   private static final int REVISION = 1;
 
-  /** The revision, a checksum of the messages' schema that nobody has to remember to change, and the release of the time zone rules, without which one key could mean two days. */
+  /**
+   * The revision, a checksum of the messages' schema that nobody has to remember to change, and the
+   * release of the time zone rules, without which one key could mean two days.
+   */
   static final String CURRENT =
       REVISION
           + "."

@@ -179,6 +179,21 @@ public final class Copies {
         .toList();
   }
 
+  /** Says what this node has yet to do with the deltas of the next commit, if anything. */
+  public @Nullable String owedStep() {
+    long next = committed.epoch() + 1;
+    String step = null;
+    for (Copy copy : copies.values()) {
+      if (copy.queued.epoch() >= next && isInSync(copy)) {
+        if (copy.applied.epoch() < next) {
+          return "applying deltas";
+        }
+        step = copy.durable == null || copy.durable.epoch() < next ? "syncing deltas" : step;
+      }
+    }
+    return step;
+  }
+
   private Copy track(int shard, Shard stored) {
     Copy copy = new Copy(shard, stored.head(), context.clock().nanos());
     copies.put(shard, copy);

@@ -25,10 +25,12 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A member's part in the epochs of one generation. Sources run ahead by a few epochs; shards go
@@ -111,8 +113,11 @@ public final class EpochPipeline {
     writes.committed(epoch);
   }
 
-  /** Describes this node's progress, given whose deltas it lacks for the next commit. */
-  public ToCoordinator.Work work(List<NodeId> awaitedLeaders) {
+  /**
+   * Describes this node's progress, given whose deltas it lacks for the next commit, and what it
+   * has yet to do with the others.
+   */
+  public ToCoordinator.Work work(List<NodeId> awaitedLeaders, @Nullable String owedStep) {
     Epoch oldest = epochs.peekFirst();
     ToCoordinator.Wait waitingFor =
         !uncommitted.isEmpty()
@@ -134,13 +139,15 @@ public final class EpochPipeline {
         oldestUnread,
         writes.hasWaiting(),
         heat.hotShards(),
-        activity(waitingFor.nodes()));
+        activity(waitingFor.nodes(), owedStep));
   }
 
-  private ToCoordinator.Activity activity(List<NodeId> waitingFor) {
+  private ToCoordinator.Activity activity(List<NodeId> waitingFor, @Nullable String owedStep) {
     if (!uncommitted.isEmpty()) {
       return new ToCoordinator.Activity(
-          waitingFor.isEmpty() ? "storing deltas" : "waiting for deltas");
+          waitingFor.isEmpty()
+              ? Objects.requireNonNullElse(owedStep, "waiting for the commit")
+              : "waiting for deltas");
     }
     Epoch oldest = epochs.peekFirst();
     if (!waitingFor.isEmpty()) {
