@@ -34,7 +34,7 @@ final class DefinitionRows {
               row(
                   relation.name(),
                   Statement.ObjectKind.of(relation).noun(),
-                  staleness(relation, snapshot))));
+                  staleness(relation, snapshot), timeZone(relation))));
     } else if (table.equals(SystemRelations.DEPENDENCIES)) {
       published.forEach(relation ->
           relation
@@ -48,6 +48,12 @@ final class DefinitionRows {
       return Optional.empty();
     }
     return Optional.of(SystemRows.batch(table, rows));
+  }
+
+  private static @Nullable String timeZone(Relation relation) {
+    return relation instanceof Relation.View view && !view.isIndex()
+        ? view.definition().timeZone()
+        : null;
   }
 
   private static @Nullable Interval staleness(Relation relation, Snapshot snapshot) {

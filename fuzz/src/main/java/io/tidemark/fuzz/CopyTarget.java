@@ -1,5 +1,6 @@
 package io.tidemark.fuzz;
 
+import io.tidemark.types.text.Zone;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -67,7 +68,7 @@ final class CopyTarget {
       CopyOptions options, List<Column> columns, byte[] data, int chunkBytes, ByteBuf written) {
     Relation.Table table =
         new Relation.Table(new RelationId(1000), "t", columns, List.of(), List.of());
-    CopyWriter writer = new CopyWriter(options, columns);
+    CopyWriter writer = new CopyWriter(options, columns, Zone.UTC);
     if (writer.hasHeader()) {
       writer.writeHeader(written);
     }
@@ -77,6 +78,7 @@ final class CopyTarget {
             options,
             table,
             IntStream.range(0, columns.size()).boxed().toList(),
+ Zone.UTC,
             batch -> {
               rows.addAll(ValueTarget.texts(table.types(), batch));
               IntStream.range(0, batch.size()).forEach(row -> writer.writeRow(batch, row, written));

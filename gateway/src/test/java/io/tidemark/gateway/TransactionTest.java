@@ -128,7 +128,8 @@ class TransactionTest extends GatewayFixture {
     client.query("BEGIN; SET LOCAL application_name = 'c'");
     assertThat(client.value("SHOW application_name")).isEqualTo("c");
     assertThat(client.query("COMMIT")).contains("application_name=a");
-    assertThat(client.query("SET TIME ZONE 'Europe/Berlin'")).startsWith("ERROR 0A000");
+    assertThat(client.query("SET TIME ZONE 'Europe/Berlin'")).contains("TimeZone=Europe/Berlin");
+    assertThat(client.query("SET DateStyle = 'German'")).startsWith("ERROR 0A000");
     assertThat(client.query("SET colour = 'red'")).startsWith("ERROR 42704");
   }
 

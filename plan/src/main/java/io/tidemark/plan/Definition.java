@@ -1,5 +1,6 @@
 package io.tidemark.plan;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import java.util.List;
@@ -11,8 +12,18 @@ import java.util.function.UnaryOperator;
  *
  * @param sql the CREATE statement as the user wrote it
  * @param inputs the relations that it names
+ * @param timeZone the name of the zone that it was written in
  */
-public record Definition(String sql, List<Input> inputs) {
+public record Definition(String sql, List<Input> inputs, String timeZone) {
+  /** What was stored without a zone is in UTC. */
+  public Definition {
+    timeZone = timeZone.isEmpty() ? Zone.UTC.name() : timeZone;
+  }
+
+  public Definition(String sql, List<Input> inputs) {
+    this(sql, inputs, Zone.UTC.name());
+  }
+
   /**
    * A relation that a definition names.
    *
@@ -30,6 +41,6 @@ public record Definition(String sql, List<Input> inputs) {
         sql,
         inputs.stream()
             .map(input -> new Input(ids.apply(input.relation()), input.name(), input.columns()))
-            .toList());
+            .toList(), timeZone);
   }
 }

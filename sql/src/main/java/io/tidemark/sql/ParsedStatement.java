@@ -1,5 +1,6 @@
 package io.tidemark.sql;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Statement;
 import io.tidemark.sql.bind.Parameters;
@@ -33,16 +34,22 @@ public final class ParsedStatement {
     return ScriptParser.sourceOf(tree, script);
   }
 
+  /** Binds the statement in the time zone UTC. */
+  public BoundStatement bind(Catalog catalog, List<SqlType> declaredTypes) {
+    return bind(catalog, declaredTypes, Zone.UTC);
+  }
+
   /**
    * Resolves names and types, and optimises the plan.
    *
    * @param declaredTypes the types that the client gave for the first parameters, with UNKNOWN for
    *     those that it left open
+   * @param zone the session's, which becomes part of the plan
    * @throws SqlException with PostgreSQL's code if the statement is wrong or not supported
    */
-  public BoundStatement bind(Catalog catalog, List<SqlType> declaredTypes) {
+  public BoundStatement bind(Catalog catalog, List<SqlType> declaredTypes, Zone zone) {
     Parameters parameters = new Parameters(declaredTypes);
-    Statement statement = StatementBinder.bind(tree, script, catalog, parameters);
+    Statement statement = StatementBinder.bind(tree, script, catalog, parameters, zone);
     return new BoundStatement(statement, parameters.types());
   }
 }

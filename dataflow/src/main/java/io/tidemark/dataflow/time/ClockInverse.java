@@ -23,6 +23,7 @@ final class ClockInverse {
   private final long firstValue;
   private final long lastValue;
   private final boolean onlyShifts;
+  private final boolean countsMicros;
 
   /** The steps that were searched for, by the value to which they rise. */
   private final NavigableMap<Long, Step> knownSteps = new TreeMap<>();
@@ -40,6 +41,7 @@ final class ClockInverse {
     firstValue = valueAt(0);
     lastValue = valueAt(LAST_MICROS);
     onlyShifts = onlyShifts(function);
+    countsMicros = function.type().kind() != SqlType.Kind.DATE;
   }
 
   /** Returns the time, which is {@link Lifetimes#NEVER} for a value that it never reaches. */
@@ -51,10 +53,25 @@ final class ClockInverse {
       return value - firstValue;
     }
     if (!lastStep.passes(value)) {
+      if (countsMicros && lastStep.value() - lastStep.valueBefore() == 1 && isFirst(value - lastShift(), value)) {
+        return value - lastShift();
+      }
       Map.Entry<Long, Step> known = knownSteps.ceilingEntry(value);
       lastStep = known != null && known.getValue().passes(value) ? known.getValue() : search(value);
     }
     return lastStep.timeMicros();
+  }
+
+  /** Between two changes of a zone's clocks, a function of local time may be only a shift. */
+  private long lastShift() {
+    return lastStep.value() - lastStep.timeMicros();
+  }
+
+  private boolean isFirst(long timeMicros, long value) {
+    return timeMicros > 0
+        && timeMicros <= LAST_MICROS
+        && valueAt(timeMicros) >= value
+        && valueAt(timeMicros - 1) < value;
   }
 
   private Step search(long value) {

@@ -2,6 +2,8 @@ package io.tidemark.dataflow.time;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.expression.Zoning;
+import io.tidemark.expression.Functions;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Interval;
@@ -100,7 +102,35 @@ public record TimeCondition(Expr clock, String comparison, Expr value) {
         || !keepsOrder(expr, moving.getFirst())) {
       throw misuse();
     }
-    return expr.mapChildren(child -> child instanceof Expr.Literal ? child : clock(child));
+    return steady(expr.mapChildren(child -> child instanceof Expr.Literal ? child : clock(child)));
+  }
+
+  /** Local time falls when summer time ends. The function waits for it to catch up instead. */
+  private static Expr steady(Expr expr) {
+    if (!(expr instanceof Expr.Call(String function, List<Expr> arguments, _))) {
+      return expr;
+    }
+    if (function.equals("timezone") && arguments.getFirst().type().kind() != SqlType.Kind.INTERVAL) {
+      return Functions.call(Zoning.STEADY_TIMEZONE, arguments);
+    }
+    if (!function.equals(Zoning.ADD)) {
+      return expr;
+    }
+    Interval by = interval(arguments.get(1));
+    Expr zone = arguments.getLast();
+    Expr time = arguments.getFirst();
+    time = by.months() == 0 ? time : plusLocal(time, by.months() + " months", zone);
+    time = by.days() == 0 ? time : plusLocal(time, by.days() + " days", zone);
+    return plus(time, by.micros() + " microseconds");
+  }
+
+  private static Expr plusLocal(Expr instant, String span, Expr zone) {
+    Expr local = Functions.call(Zoning.STEADY_TIMEZONE, List.of(zone, instant));
+    return Functions.call(Zoning.STEADY_TIMEZONE, List.of(zone, plus(local, span)));
+  }
+
+  private static Expr plus(Expr time, String span) {
+    return Functions.call("+", List.of(time, new Expr.Literal(span, SqlType.INTERVAL)));
   }
 
   private static boolean keepsOrder(Expr expr, Expr operand) {
@@ -108,7 +138,7 @@ public record TimeCondition(Expr clock, String comparison, Expr value) {
       return expr instanceof Expr.Cast;
     }
     return switch (function) {
-      case "+", "-" -> {
+      case "+", "-", Zoning.ADD -> {
         // 30 March at 23:00 less a month is later than 31 March at 00:00 less a month.
         if (arguments.stream().anyMatch(TimeCondition::hasMonths) && !isMidnight(operand)) {
           throw SqlException.unsupported(
@@ -116,7 +146,7 @@ public record TimeCondition(Expr clock, String comparison, Expr value) {
         }
         yield true;
       }
-      case "date_trunc", "date_bin" -> arguments.get(1).equals(operand);
+      case "date_trunc", "date_bin", "timezone" -> arguments.get(1).equals(operand);
       default -> false;
     };
   }

@@ -2,6 +2,7 @@ package io.tidemark.expression.function;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.expression.CastContext;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
@@ -52,30 +53,37 @@ public final class Casts {
     if (!Coercions.allows(from, to, CastContext.EXPLICIT)) {
       throw Coercions.cannotCast(from, to);
     }
-    return new Overload(List.of(from), to, true, () -> kernel(from, to));
+    return new Overload(List.of(from), to, true, () -> kernel(from, to, Zone.UTC));
   }
 
-  private static Kernel kernel(SqlType from, SqlType to) {
+  static Kernel kernel(SqlType from, SqlType to, Zone zone) {
     if (isText(from) || isText(to)) {
-      return throughText(from, to);
+      return throughText(from, to, zone);
     }
     return switch (to.kind()) {
       case BOOLEAN -> Arguments.kernel(a -> a.integer(0) != 0);
       case SMALLINT, INTEGER, BIGINT -> toInteger(from, to);
       case NUMERIC -> toNumeric(from, to);
       case REAL, DOUBLE -> toFloat(from, to);
-      case DATE -> Arguments.longKernel(a -> Timestamps.dayOf(a.integer(0)));
-      case TIMESTAMP, TIMESTAMPTZ ->
-          Arguments.longKernel(a -> Timestamps.timestamp(a.integer(0), 0));
-      default -> elementwise(requireNonNull(from.element()), requireNonNull(to.element()));
+      case DATE -> Arguments.longKernel(a -> Timestamps.dayOf(localTime(from, a.integer(0), zone)));
+      case TIMESTAMP -> Arguments.longKernel(a -> localTime(from, a.integer(0), zone));
+      case TIMESTAMPTZ -> Arguments.longKernel(a -> zone.toInstant(localTime(from, a.integer(0), zone)));
+      default -> elementwise(requireNonNull(from.element()), requireNonNull(to.element()), zone);
     };
+  }
+
+  private static long localTime(SqlType type, long value, Zone zone) {
+    if (type.kind() == Kind.DATE) {
+      return Timestamps.timestamp(value, 0);
+    }
+    return type.kind() == Kind.TIMESTAMPTZ && !zone.isUtc() ? zone.toLocal(value) : value;
   }
 
   private static boolean isText(SqlType type) {
     return Category.of(type.kind()) == Category.STRING || type.kind() == Kind.UNKNOWN;
   }
 
-  private static Kernel throughText(SqlType from, SqlType to) {
+  private static Kernel throughText(SqlType from, SqlType to, Zone zone) {
     BytesVector text = new BytesVector();
     Vector value = Vector.of(to);
     return (arguments, rows, count, result) -> {
@@ -85,9 +93,9 @@ public final class Casts {
         if (from.kind() == Kind.BOOLEAN) {
           text.add(((LongVector) arguments[0]).values[rows[i]] != 0 ? "true" : "false");
         } else {
-          TextFormat.format(from, arguments[0], rows[i], text);
+          TextFormat.format(from, arguments[0], rows[i], zone, text);
         }
-        TextFormat.parse(to, text.data, text.starts[0], text.lengths[0], value);
+        TextFormat.parse(to, text.data, text.starts[0], text.lengths[0], zone, value);
         result.setFrom(rows[i], value, 0);
       }
     };
@@ -147,8 +155,8 @@ public final class Casts {
     };
   }
 
-  private static Kernel elementwise(SqlType from, SqlType to) {
-    Kernel element = kernel(from, to);
+  private static Kernel elementwise(SqlType from, SqlType to, Zone zone) {
+    Kernel element = kernel(from, to, zone);
     return Arguments.kernel(a -> {
       Vector source = a.array(0);
       Vector target = Vector.of(to);

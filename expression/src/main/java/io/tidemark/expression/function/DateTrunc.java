@@ -5,6 +5,7 @@ import static io.tidemark.types.SqlType.TEXT;
 import static io.tidemark.types.SqlType.TIMESTAMP;
 import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Interval;
 import io.tidemark.types.LongVector;
@@ -75,6 +76,37 @@ final class DateTrunc {
         truncated[rows[i]] = floor;
       }
     }
+  }
+
+  /** Returns the kernel for instants in a zone. Units below a day keep the instant's own offset. */
+  static Kernel inZone(Zone zone) {
+    LongVector locals = new LongVector();
+    return (arguments, rows, count, result) -> {
+      BytesVector names = (BytesVector) arguments[0];
+      long[] instants = ((LongVector) arguments[1]).values;
+      long[] truncated = ((LongVector) result).values;
+      locals.reset(result.size);
+      for (int i = 0; i < count; i++) {
+        locals.values[rows[i]] = zone.toLocal(instants[rows[i]]);
+      }
+      apply(TIMESTAMPTZ, new Vector[] {names, locals}, rows, count, result);
+      int i = 0;
+      while (i < count) {
+        int start = names.starts[rows[i]];
+        int length = names.lengths[rows[i]];
+        long period = truncated[rows[i]];
+        boolean wholeDays = unit(names.text(rows[i]), TIMESTAMPTZ).compareTo(TimeField.DAY) >= 0;
+        long midnight = wholeDays ? zone.toInstant(period) : 0;
+        for (; i < count && names.starts[rows[i]] == start && names.lengths[rows[i]] == length; i++) {
+          int row = rows[i];
+          if (wholeDays && truncated[row] != period) {
+            period = truncated[row];
+            midnight = zone.toInstant(period);
+          }
+          truncated[row] = wholeDays ? midnight : truncated[row] + instants[row] - locals.values[row];
+        }
+      }
+    };
   }
 
   private static long startOfPeriod(TimeField unit, long timestamp) {

@@ -10,6 +10,7 @@ import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 import static io.tidemark.types.Timestamps.MICROS_PER_HOUR;
 import static io.tidemark.types.Timestamps.MICROS_PER_MINUTE;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.types.Interval;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
@@ -60,6 +61,19 @@ final class Extract {
       case DATE -> BigDecimal.valueOf(ofDay(field(arguments), type, arguments.integer(1)));
       case INTERVAL -> ofInterval(field(arguments), arguments.interval(1));
       default -> ofTimestamp(field(arguments), type, arguments.integer(1));
+    };
+  }
+
+  /** Extracts a field of an instant's local time, or of the zone's offset at that instant. */
+  static BigDecimal inZone(Arguments arguments, Zone zone) {
+    String field = field(arguments);
+    long instant = arguments.integer(1);
+    return switch (field) {
+      case "epoch" -> ofTimestamp(field, TIMESTAMPTZ, instant);
+      case "timezone" -> BigDecimal.valueOf(zone.offsetAt(instant));
+      case "timezone_hour" -> BigDecimal.valueOf(zone.offsetAt(instant) / 3600);
+      case "timezone_minute" -> BigDecimal.valueOf(zone.offsetAt(instant) / 60 % 60);
+      default -> ofTimestamp(field, TIMESTAMPTZ, zone.toLocal(instant));
     };
   }
 

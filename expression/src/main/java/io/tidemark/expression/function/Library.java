@@ -46,6 +46,7 @@ public final class Library {
     Extract.register(REGISTRY);
     TimeFunctions.register(REGISTRY);
     TimePatterns.register(REGISTRY);
+    ZoneFunctions.register(REGISTRY);
     MathFunctions.register(REGISTRY);
     TextSlices.register(REGISTRY);
     TextFunctions.register(REGISTRY);

@@ -9,6 +9,7 @@ import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 import static io.tidemark.types.Timestamps.DAYS_PER_MONTH;
 import static io.tidemark.types.Timestamps.MICROS_PER_DAY;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.types.Interval;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
@@ -60,6 +61,18 @@ final class TimeArithmetic {
     registry.add("*", List.of(INTERVAL, DOUBLE), INTERVAL, a -> scale(a.interval(0), a.real(1), 1));
     registry.add("*", List.of(DOUBLE, INTERVAL), INTERVAL, a -> scale(a.interval(1), a.real(0), 1));
     registry.add("/", List.of(INTERVAL, DOUBLE), INTERVAL, a -> scale(a.interval(0), 1, a.real(1)));
+  }
+
+  /** Moves an instant by months and then by days of local time, and then by elapsed time. */
+  static long shift(long instant, Interval by, Zone zone) {
+    long moved = instant;
+    if (by.months() != 0) {
+      moved = zone.toInstant(shift(zone.toLocal(moved), false, new Interval(by.months(), 0, 0)));
+    }
+    if (by.days() != 0) {
+      moved = zone.toInstant(shift(zone.toLocal(moved), false, new Interval(0, by.days(), 0)));
+    }
+    return shift(moved, false, new Interval(0, 0, by.micros()));
   }
 
   private static long shift(long start, boolean isDate, Interval by) {

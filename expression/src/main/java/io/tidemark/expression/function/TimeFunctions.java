@@ -13,11 +13,8 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
-import io.tidemark.types.text.Zones;
 import java.time.DateTimeException;
-import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.util.List;
 
 /** Functions that make dates and timestamps. */
@@ -33,16 +30,6 @@ final class TimeFunctions {
         List.of(INTEGER, INTEGER, INTEGER),
         DATE,
         a -> date((int) a.integer(0), (int) a.integer(1), (int) a.integer(2)));
-    registry.add(
-        "timezone",
-        List.of(SqlType.TEXT, TIMESTAMPTZ),
-        TIMESTAMP,
-        Arguments.longKernel(a -> toLocal(zone(a.text(0)), a.integer(1))));
-    registry.add(
-        "timezone",
-        List.of(SqlType.TEXT, TIMESTAMP),
-        TIMESTAMPTZ,
-        Arguments.longKernel(a -> fromLocal(zone(a.text(0)), a.integer(1))));
     registry.add("to_timestamp", List.of(DOUBLE), TIMESTAMPTZ, a -> fromSeconds(a.real(0)));
     registry.add(
         "to_timestamp",
@@ -56,29 +43,6 @@ final class TimeFunctions {
           type,
           Arguments.longKernel(a -> bin(a.interval(0), a.integer(1), a.integer(2))));
     }
-  }
-
-  /** PostgreSQL reads other names as abbreviations or as POSIX rules, whose signs are reversed. */
-  private static ZoneId zone(String name) {
-    if (!name.contains("/") && !name.equalsIgnoreCase("UTC")) {
-      throw SqlException.unsupported("a time zone that is not named like Europe/Berlin");
-    }
-    return Zones.named(name);
-  }
-
-  private static long toLocal(ZoneId zone, long timestamp) {
-    Instant instant = Instant.ofEpochSecond(Math.floorDiv(timestamp, Timestamps.MICROS_PER_SECOND));
-    return shifted(timestamp, zone.getRules().getOffset(instant).getTotalSeconds());
-  }
-
-  private static long fromLocal(ZoneId zone, long timestamp) {
-    return shifted(timestamp, -Zones.offsetOfLocal(zone, Timestamps.toDateTime(timestamp)));
-  }
-
-  private static long shifted(long timestamp, long seconds) {
-    return Timestamps.timestamp(
-        Timestamps.dayOf(timestamp),
-        Timestamps.microsOfDay(timestamp) + seconds * Timestamps.MICROS_PER_SECOND);
   }
 
   /** Subtracts field by field. Missing days are borrowed from the earlier date's month. */

@@ -4,10 +4,12 @@ import static io.tidemark.types.SqlType.TEXT;
 import static io.tidemark.types.SqlType.TIMESTAMP;
 import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
-import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.time.temporal.IsoFields;
 import java.util.ArrayList;
@@ -24,19 +26,24 @@ final class TimePatterns implements Arguments.Formula {
   private static final Pattern PART =
       Pattern.compile(
           "(?s)(?<fm>FM|fm)?(?<name>MONTH|Month|month|MON|Mon|mon|DAY|Day|day|DY|Dy|dy|AM|PM|am|pm)"
-              + "|(?i:SSSS|IDDD)"
+              + "|(?i:SSSS|IDDD)|(?<offset>OF|TZH|TZM)"
               + "|(?<bare>FM|fm)?(?<number>YYYY|yyyy|IYYY|iyyy|HH24|hh24|HH12|hh12|DDD|ddd|YY(?!Y)|yy(?!y)|MM|mm|DD|dd|HH|hh|MI|mi|SS|ss|MS|ms|US|us|IW|iw|WW|ww|ID|id|[QqDd])"
               + "|\"(?<quoted>[^\"\\\\]*)\"|(?<plain>[^A-Za-z\"\\\\]|T(?![HMZ])|Z)|.");
 
+  private final Zone zone;
   private String pattern = "";
-  private List<Function<LocalDateTime, String>> parts = List.of();
+  private List<Function<OffsetDateTime, String>> parts = List.of();
+
+  TimePatterns(Zone zone) {
+    this.zone = zone;
+  }
 
   static void register(Registry registry) {
     for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
       registry.add(
           "to_char",
           new Overload(
-              List.of(type, TEXT), TEXT, true, () -> Arguments.kernel(new TimePatterns())));
+              List.of(type, TEXT), TEXT, true, () -> Arguments.kernel(new TimePatterns(Zone.UTC))));
     }
     for (SqlType type : List.of(SqlType.NUMERIC, SqlType.DOUBLE, SqlType.INTERVAL)) {
       registry.add(
@@ -50,18 +57,23 @@ final class TimePatterns implements Arguments.Formula {
       parts = parse(arguments.text(1));
       pattern = arguments.text(1);
     }
-    LocalDateTime time = Timestamps.toDateTime(arguments.integer(0));
+    long instant = arguments.integer(0);
+    OffsetDateTime time =
+        Timestamps.toDateTime(zone.toLocal(instant))
+            .atOffset(ZoneOffset.ofTotalSeconds(zone.offsetAt(instant)));
     StringBuilder text = new StringBuilder();
     parts.forEach(part -> text.append(part.apply(time)));
     return pattern.isEmpty() ? null : text.toString();
   }
 
-  private static List<Function<LocalDateTime, String>> parse(String pattern) {
-    List<Function<LocalDateTime, String>> parts = new ArrayList<>();
+  private static List<Function<OffsetDateTime, String>> parse(String pattern) {
+    List<Function<OffsetDateTime, String>> parts = new ArrayList<>();
     for (Matcher part = PART.matcher(pattern); part.find(); ) {
       String literal = part.group("quoted") != null ? part.group("quoted") : part.group("plain");
       if (literal != null) {
         parts.add(_ -> literal);
+      } else if (part.group("offset") != null) {
+        parts.add(offset(part.group("offset")));
       } else if (part.group("name") != null) {
         parts.add(name(part.group("name"), part.group("fm") == null));
       } else if (part.group("number") != null) {
@@ -75,7 +87,20 @@ final class TimePatterns implements Arguments.Formula {
     return parts;
   }
 
-  private static Function<LocalDateTime, String> name(String keyword, boolean padded) {
+  private static Function<OffsetDateTime, String> offset(String keyword) {
+    return time -> {
+      int seconds = time.getOffset().getTotalSeconds();
+      String hours = String.format(Locale.ROOT, "%s%02d", seconds < 0 ? "-" : "+", Math.abs(seconds) / 3600);
+      String minutes = String.format(Locale.ROOT, "%02d", Math.abs(seconds) / 60 % 60);
+      return switch (keyword) {
+        case "TZH" -> hours;
+        case "TZM" -> minutes;
+        default -> seconds % 3600 == 0 ? hours : hours + ":" + minutes;
+      };
+    };
+  }
+
+  private static Function<OffsetDateTime, String> name(String keyword, boolean padded) {
     String kind = keyword.toUpperCase(Locale.ROOT);
     return time -> {
       String whole =
@@ -97,7 +122,7 @@ final class TimePatterns implements Arguments.Formula {
     };
   }
 
-  private static Function<LocalDateTime, String> number(String keyword, boolean padded) {
+  private static Function<OffsetDateTime, String> number(String keyword, boolean padded) {
     int width =
         switch (keyword) {
           case "MS" -> 3;
@@ -111,7 +136,7 @@ final class TimePatterns implements Arguments.Formula {
     };
   }
 
-  private static int valueOf(String keyword, LocalDateTime time) {
+  private static int valueOf(String keyword, OffsetDateTime time) {
     return switch (keyword) {
       case "YYYY" -> time.get(ChronoField.YEAR_OF_ERA);
       case "YY" -> time.get(ChronoField.YEAR_OF_ERA) % 100;

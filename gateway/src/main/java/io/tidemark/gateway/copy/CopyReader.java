@@ -1,5 +1,6 @@
 package io.tidemark.gateway.copy;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -25,6 +26,7 @@ public final class CopyReader {
   private final CopyOptions options;
   private final Relation.Table table;
   private final List<Integer> columns;
+  private final Zone zone;
   private final Consumer<Batch> sink;
   private final FieldSplitter splitter;
   private final Headings headings;
@@ -50,10 +52,11 @@ public final class CopyReader {
    * @param columns the table's columns that the data holds; the others become NULL
    */
   public CopyReader(
-      CopyOptions options, Relation.Table table, List<Integer> columns, Consumer<Batch> sink) {
+      CopyOptions options, Relation.Table table, List<Integer> columns, Zone zone, Consumer<Batch> sink) {
     this.options = options;
     this.table = table;
     this.columns = columns;
+ this.zone = zone;
     this.sink = sink;
     splitter = new FieldSplitter(options);
     headings = new Headings(columns.stream().map(i -> table.columns().get(i).name()).toList());
@@ -193,7 +196,7 @@ public final class CopyReader {
         if (!fields.isNull(i)) {
           Vector into = vectors[columns.get(i)];
           TextFormat.parse(
-              column(i).type(), fields.data, fields.starts[i], fields.lengths[i], into);
+              column(i).type(), fields.data, fields.starts[i], fields.lengths[i], zone, into);
         }
       }
     } catch (SqlException e) {

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.copy;
 
+import io.tidemark.types.text.Zone;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -17,11 +18,13 @@ public final class CopyWriter {
 
   private final CopyOptions options;
   private final List<Column> columns;
+  private final Zone zone;
   private final BytesVector fields = new BytesVector();
 
-  public CopyWriter(CopyOptions options, List<Column> columns) {
+  public CopyWriter(CopyOptions options, List<Column> columns, Zone zone) {
     this.options = options;
     this.columns = columns;
+ this.zone = zone;
   }
 
   public int columnCount() {
@@ -41,7 +44,7 @@ public final class CopyWriter {
   public void writeRow(Batch batch, int row, ByteBuf out) {
     fields.clear();
     for (int i = 0; i < columns.size(); i++) {
-      TextFormat.format(columns.get(i).type(), batch.column(i), row, fields);
+      TextFormat.format(columns.get(i).type(), batch.column(i), row, zone, fields);
     }
     writeLine(out);
   }

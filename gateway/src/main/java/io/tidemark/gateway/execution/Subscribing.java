@@ -58,8 +58,8 @@ public record Subscribing(
     for (int i = 0; i < types.size(); i++) {
       values.add(TextFormat.format(types.get(i), parameters[i], 0));
     }
-    Request request = new Request(statement.sql(), types, values, statement.query().columns());
     Settings settings = session.variables().current();
+    Request request = new Request(statement.sql(), types, values, statement.query().columns(), settings.zone());
     Cluster cluster = session.services().cluster();
     Subscription subscription =
         new Subscription(

@@ -1,5 +1,8 @@
 package io.tidemark.gateway.planning;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import io.tidemark.types.text.Zone;
 import io.tidemark.plan.Catalog;
 import io.tidemark.sql.BoundStatement;
 import io.tidemark.sql.ParsedStatement;
@@ -13,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One parsed statement and its latest plans. Sessions of one event loop share it. */
 public final class Template {
-  private record Version(long catalogVersion, CompletableFuture<Plan> plan) {}
+  private static final int MAX_ZONES = 32;
+
+  private record Version(long catalogVersion, SequencedMap<Zone, CompletableFuture<Plan>> plans) {}
 
   private final ParsedStatement parsed;
   private final List<SqlType> declaredTypes;
@@ -23,6 +28,7 @@ public final class Template {
   // Two, so that readers of a pin and readers of the present do not keep replacing each other's.
   private @Nullable Version latest;
   private @Nullable Version previous;
+  private @Nullable CompletableFuture<Plan> lastPlan;
 
   Template(ParsedStatement parsed, List<SqlType> declaredTypes, Executor planners) {
     this.parsed = parsed;
@@ -39,25 +45,34 @@ public final class Template {
   /** Returns false if its latest plan touches no stored rows. */
   boolean mayUseShards() {
     return localPlan == null
-        && (latest == null
-            || latest.plan.state() != Future.State.SUCCESS
-            || latest.plan.resultNow().usesShards());
+        && (lastPlan == null
+            || lastPlan.state() != Future.State.SUCCESS
+            || lastPlan.resultNow().usesShards());
   }
 
-  public CompletableFuture<Plan> planFor(Catalog catalog) {
-    if (latest != null && latest.catalogVersion == catalog.version()) {
-      return latest.plan;
+  /** A plan has its session's time zone written into it, so each zone gets its own. */
+  public CompletableFuture<Plan> planFor(Catalog catalog, Zone zone) {
+    if (latest == null || latest.catalogVersion != catalog.version()) {
+      Version wanted =
+          previous != null && previous.catalogVersion == catalog.version()
+              ? previous
+              : new Version(catalog.version(), new LinkedHashMap<>(2));
+      previous = latest;
+      latest = wanted;
     }
-    if (previous != null && previous.catalogVersion == catalog.version()) {
-      return previous.plan;
+    SequencedMap<Zone, CompletableFuture<Plan>> plans = latest.plans;
+    CompletableFuture<Plan> plan = plans.get(zone);
+    if (plan == null) {
+      plan =
+          CompletableFuture.supplyAsync(
+              () -> Plan.of(parsed.bind(catalog, declaredTypes, zone), catalog), planners);
+      plans.put(zone, plan);
+      if (plans.size() > MAX_ZONES) {
+        plans.pollFirstEntry();
+      }
     }
-    previous = latest;
-    latest =
-        new Version(
-            catalog.version(),
-            CompletableFuture.supplyAsync(
-                () -> Plan.of(parsed.bind(catalog, declaredTypes), catalog), planners));
-    return latest.plan;
+    lastPlan = plan;
+    return plan;
   }
 
   private @Nullable CompletableFuture<Plan> planLocally() {

@@ -2,6 +2,7 @@ package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SqlText;
@@ -165,14 +166,18 @@ public final class Planning implements AutoCloseable {
       return null;
     }
     PendingDdl ddl = session.transaction().ddl();
-    return template.planFor(ddl == null ? snapshot().catalog() : ddl.catalog());
+    return template.planFor(ddl == null ? snapshot().catalog() : ddl.catalog(), zone());
+  }
+
+  private Zone zone() {
+    return session.variables().current().zone();
   }
 
   private boolean readConstants(List<String> values) {
     try {
       List<SqlType> types = plan().parameterTypes();
       Vector[] read = new Vector[values.size()];
-      Arrays.setAll(read, i -> TextFormat.parse(types.get(i), values.get(i)));
+      Arrays.setAll(read, i -> TextFormat.parse(types.get(i), values.get(i), zone()));
       constants = read;
       return true;
     } catch (SqlException e) {

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -106,7 +107,7 @@ public enum Setting {
       case DATE_STYLE -> only("iso(, *(mdy|us))?", value);
       case EXTRA_FLOAT_DIGITS -> only("[123]", value);
       case SEARCH_PATH -> only("(\"?(\\$user|pg_catalog)\"?, *)*public", value);
-      case TIME_ZONE -> only("(etc/)?(utc|gmt|uct|zulu|universal)|(utc|gmt)?[+-]?0+(:00)?", value);
+      case TIME_ZONE -> Zone.ofSetting(value).name();
       // A stronger level than the one asked for is always allowed.
       case DEFAULT_TRANSACTION_ISOLATION, TRANSACTION_ISOLATION ->
           only("read (un)?committed|repeatable read", value);

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.types.text.Zone;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.OptionalLong;
@@ -12,6 +13,7 @@ public final class Settings {
   private final OptionalLong readEpoch;
   private final Duration maxStaleness;
   private final Duration statementTimeout;
+  private final Zone zone;
 
   private Settings(EnumMap<Setting, String> changed) {
     this.changed = changed;
@@ -19,6 +21,7 @@ public final class Settings {
     readEpoch = epoch.isEmpty() ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(epoch));
     maxStaleness = Setting.duration(get(Setting.MAX_STALENESS));
     statementTimeout = Setting.duration(get(Setting.STATEMENT_TIMEOUT));
+    zone = Zone.named(get(Setting.TIME_ZONE));
   }
 
   public String get(Setting setting) {
@@ -34,6 +37,10 @@ public final class Settings {
     EnumMap<Setting, String> next = new EnumMap<>(changed);
     next.put(setting, accepted);
     return new Settings(next);
+  }
+
+  public Zone zone() {
+    return zone;
   }
 
   public OptionalLong readEpoch() {

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.subscribe;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.client.Snapshot;
 import io.tidemark.expression.Functions;
 import io.tidemark.plan.Catalog;
@@ -27,10 +28,10 @@ record Followed(Planned planned, Vector[] parameters) {
    */
   record Planned(
       Statement.Query bound, PreparedQuery query, List<Relation.View> indexes, boolean linear) {
-    static Planned of(String sql, List<SqlType> parameterTypes, Catalog catalog) {
+    static Planned of(String sql, List<SqlType> parameterTypes, Zone zone, Catalog catalog) {
       Statement.Query bound =
           (Statement.Query)
-              ParsedStatement.parseAll(sql).getFirst().bind(catalog, parameterTypes).statement();
+              ParsedStatement.parseAll(sql).getFirst().bind(catalog, parameterTypes, zone).statement();
       PreparedQuery query = PreparedQuery.prepare(bound, catalog);
       return new Planned(
           bound,

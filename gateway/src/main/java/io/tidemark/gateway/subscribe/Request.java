@@ -1,5 +1,6 @@
 package io.tidemark.gateway.subscribe;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.List;
@@ -15,4 +16,4 @@ public record Request(
     String sql,
     List<SqlType> parameterTypes,
     List<@Nullable String> parameters,
-    List<Column> columns) {}
+    List<Column> columns, Zone zone) {}

@@ -2,6 +2,7 @@ package io.tidemark.gateway.subscribe;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.client.Cluster;
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.admission.Capacity;
@@ -36,7 +37,7 @@ public final class Subscriptions implements AutoCloseable {
   private static final int SCANS_AT_ONCE = 4;
   private static final int MAX_PLANS = 256;
 
-  private record PlanKey(String sql, List<SqlType> parameterTypes, long catalogVersion) {}
+  private record PlanKey(String sql, List<SqlType> parameterTypes, Zone zone, long catalogVersion) {}
 
   final Capacity capacity;
   final Differences differences;
@@ -106,8 +107,8 @@ public final class Subscriptions implements AutoCloseable {
       plans.pollFirstEntry();
     }
     return plans.computeIfAbsent(
-        new PlanKey(request.sql(), request.parameterTypes(), catalog.version()),
-        key -> Followed.Planned.of(key.sql(), key.parameterTypes(), catalog));
+        new PlanKey(request.sql(), request.parameterTypes(), request.zone(), catalog.version()),
+        key -> Followed.Planned.of(key.sql(), key.parameterTypes(), key.zone(), catalog));
   }
 
   boolean hasRoomToKeep(long moreBytes) {

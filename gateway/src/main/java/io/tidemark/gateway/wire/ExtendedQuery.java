@@ -1,5 +1,6 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.format.BinaryFormat;
 import io.tidemark.gateway.planning.Plan;
@@ -103,7 +104,7 @@ final class ExtendedQuery {
     memory.clear();
   }
 
-  private static Vector[] readParameters(Message message, List<SqlType> types) {
+  private Vector[] readParameters(Message message, List<SqlType> types) {
     Formats formats = Formats.read(message);
     int count = message.uint16();
     if (count != types.size()) {
@@ -114,6 +115,7 @@ final class ExtendedQuery {
     formats.checkCovers(count, "parameters");
     Vector[] parameters = Batch.vectorsOf(types);
     InputLimit limit = new InputLimit();
+    Zone zone = session.variables().current().zone();
     for (int i = 0; i < count; i++) {
       int length = message.int32();
       if (length == NULL_LENGTH) {
@@ -121,7 +123,7 @@ final class ExtendedQuery {
       } else if (formats.isBinary(i)) {
         BinaryFormat.read(types.get(i), message.slice(length), parameters[i]);
       } else {
-        TextFormat.parse(types.get(i), message.bytes(length), 0, length, parameters[i]);
+        TextFormat.parse(types.get(i), message.bytes(length), 0, length, zone, parameters[i]);
       }
       limit.countLast(parameters[i]);
     }

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.types.text.Zone;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -198,7 +199,7 @@ final class Outbox {
     end();
   }
 
-  void dataRow(List<Column> columns, Formats formats, Batch batch, int row) {
+  void dataRow(List<Column> columns, Formats formats, Zone zone, Batch batch, int row) {
     begin('D').writeShort(columns.size());
     for (int i = 0; i < columns.size(); i++) {
       SqlType type = columns.get(i).type();
@@ -208,7 +209,7 @@ final class Outbox {
       } else {
         BytesVector text = SCRATCH.get();
         text.clear();
-        TextFormat.format(type, vector, row, text);
+        TextFormat.format(type, vector, row, zone, text);
         out.writeInt(text.lengths[0]).writeBytes(text.data, text.starts[0], text.lengths[0]);
       }
     }

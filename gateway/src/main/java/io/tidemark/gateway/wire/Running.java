@@ -2,6 +2,7 @@ package io.tidemark.gateway.wire;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.gateway.copy.CopyReader;
 import io.tidemark.gateway.execution.CopyingIn;
 import io.tidemark.gateway.execution.CopyingOut;
@@ -157,7 +158,8 @@ final class Running implements AutoCloseable {
     if (execution instanceof CopyingOut copy) {
       client.out().copyRow(copy.writer(), rows, row);
     } else {
-      client.out().dataRow(columns, formats, rows, row);
+      Zone zone = client.session().variables().current().zone();
+      client.out().dataRow(columns, formats, zone, rows, row);
     }
     row++;
     rowsSent++;

@@ -42,13 +42,11 @@ sealed interface Startup {
       String user = fields.getOrDefault("user", "");
       String database = fields.getOrDefault("database", "");
       List<String> extensions = new ArrayList<>();
-      Settings settings = Settings.DEFAULTS;
+      // As in PostgreSQL, a field of its own overrides an option.
+      Settings settings = withOptions(Settings.DEFAULTS, fields.getOrDefault("options", "").strip());
       for (var field : fields.entrySet()) {
         switch (field.getKey()) {
-          case "user", "database" -> {}
-          case "options" -> settings = withOptions(settings, field.getValue().strip());
-          // Drivers send their machine's zone unasked. They are told that the session's is UTC.
-          case String name when name.equalsIgnoreCase(Setting.TIME_ZONE.sqlName()) -> {}
+          case "user", "database", "options" -> {}
           case String name when name.startsWith("_pq_.") -> extensions.add(name);
           case String name -> settings = settings.with(Setting.named(name), field.getValue());
         }

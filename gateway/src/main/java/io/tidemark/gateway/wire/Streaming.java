@@ -1,5 +1,6 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.gateway.execution.Subscribing;
@@ -22,6 +23,7 @@ final class Streaming {
   private final Runnable checkAccess;
   private final List<Column> columns;
   private final Formats formats;
+  private final Zone zone;
   private final @Nullable CopyWriter writer;
 
   /** Equal for the subscribers that get the same bytes. */
@@ -38,8 +40,9 @@ final class Streaming {
     subscription = execution.subscription();
     checkAccess = execution.checkAccess();
     columns = execution.columns();
-    writer = copy == null ? null : new CopyWriter(CopyOptions.of(copy), columns);
-    encoding = copy == null ? Arrays.toString(formats.binary()) : copy;
+    zone = client.session().variables().current().zone();
+    writer = copy == null ? null : new CopyWriter(CopyOptions.of(copy), columns, zone);
+    encoding = List.of(zone, copy == null ? Arrays.toString(formats.binary()) : copy);
     if (writer != null) {
       client.out().startCopyOut(writer);
     }
@@ -104,7 +107,7 @@ final class Streaming {
       if (writer != null) {
         client.out().copyRow(writer, rows, i);
       } else {
-        client.out().dataRow(columns, formats, rows, i);
+        client.out().dataRow(columns, formats, zone, rows, i);
       }
     }
   }

@@ -3,6 +3,7 @@ package io.tidemark.gateway.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.types.text.Zone;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -121,7 +122,7 @@ class CopyFormatTest {
   }
 
   private static String write(Map<String, String> options, Batch rows) {
-    CopyWriter writer = new CopyWriter(CopyOptions.of(options), COLUMNS);
+    CopyWriter writer = new CopyWriter(CopyOptions.of(options), COLUMNS, Zone.UTC);
     ByteBuf out = Unpooled.buffer();
     if (writer.hasHeader()) {
       writer.writeHeader(out);
@@ -141,7 +142,7 @@ class CopyFormatTest {
             values.add(TextFormat.format(SqlType.TEXT, batch.column(i % 2), i / 2));
           }
         };
-    CopyReader reader = new CopyReader(CopyOptions.of(options), TABLE, List.of(0, 1), sink);
+    CopyReader reader = new CopyReader(CopyOptions.of(options), TABLE, List.of(0, 1), Zone.UTC, sink);
     for (byte b : data.getBytes(StandardCharsets.UTF_8)) {
       reader.read(new byte[] {b});
     }

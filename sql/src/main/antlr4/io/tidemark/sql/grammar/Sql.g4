@@ -80,6 +80,8 @@ session
   | ('rollback' | 'abort') transactionWord?                                   # rollback
   | 'set' 'session' 'characteristics' 'as' 'transaction' transactionModes     # setDefaultModes
   | 'set' 'transaction' transactionModes                                      # setModes
+  | 'set' ('session' | local='local')? timeZone
+      'interval' STRING (first=intervalUnit ('to' last=intervalUnit)?)?       # setZoneInterval
   | 'set' ('session' | local='local')?
       (timeZone | variable ('to' | '=')) optionValue (',' optionValue)*       # set
   | 'reset' (variable | timeZone | all='all')                                 # reset

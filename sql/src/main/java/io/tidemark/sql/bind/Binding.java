@@ -2,6 +2,7 @@ package io.tidemark.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Definition;
 import io.tidemark.plan.Expr;
@@ -21,7 +22,6 @@ import io.tidemark.types.SqlState;
 import java.util.HashMap;
 import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
-import org.jspecify.annotations.Nullable;
 
 /** The state of binding one statement. */
 public final class Binding {
@@ -40,18 +40,24 @@ public final class Binding {
   /**
    * Starts to bind a statement.
    *
-   * @param earlier what the statement defined when it was first bound, if it is bound again
+   * @param zone the session's
    */
+  public Binding(Catalog catalog, Parameters parameters, ParserRuleContext statement, Zone zone) {
+    this(catalog, parameters, statement, new Inputs(null, zone));
+  }
+
+  /** Starts to bind a definition again, with the columns and the zone that it had at first. */
   public Binding(
-      Catalog catalog,
-      Parameters parameters,
-      ParserRuleContext statement,
-      @Nullable Definition earlier) {
+      Catalog catalog, Parameters parameters, ParserRuleContext statement, Definition earlier) {
+    this(catalog, parameters, statement, new Inputs(earlier, Zone.named(earlier.timeZone())));
+  }
+
+  private Binding(Catalog catalog, Parameters parameters, ParserRuleContext statement, Inputs inputs) {
     this.catalog = catalog;
     this.definesView = statement instanceof CreateViewContext;
     this.readsSources = statement instanceof DefinitionContext;
-    this.inputs = new Inputs(earlier);
-    this.typing = new Typing(parameters);
+    this.inputs = inputs;
+    this.typing = new Typing(parameters, inputs);
     this.catalogTerms = new CatalogTerms(this, catalog, statement);
   }
 

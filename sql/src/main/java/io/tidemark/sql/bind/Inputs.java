@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.plan.Definition;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -27,11 +28,23 @@ public final class Inputs {
   /** Columns that the definition once saw. A parameter stands for each, since views have none. */
   private final List<String> lost = new ArrayList<>();
 
+  private final Zone zone;
   private @Nullable Definition earlier;
   private int viewDepth;
 
-  Inputs(@Nullable Definition earlier) {
+  Inputs(@Nullable Definition earlier, Zone zone) {
     this.earlier = earlier;
+    this.zone = zone;
+  }
+
+  /** Returns the statement's time zone. */
+  Zone zone() {
+    return zone;
+  }
+
+  /** A plain view's constants keep the meaning that they had when it was created. */
+  Zone zoneOfLiterals() {
+    return viewDepth > 0 && earlier != null ? Zone.named(earlier.timeZone()) : zone;
   }
 
   /** Returns the columns of a relation that the text being bound sees, given all that it has. */
@@ -64,7 +77,7 @@ public final class Inputs {
   }
 
   public Definition definition(String sql) {
-    return new Definition(sql, List.copyOf(named.values()));
+    return new Definition(sql, List.copyOf(named.values()), zone.name());
   }
 
   /** Fails if the finished plan needs a column that its relation no longer has. */

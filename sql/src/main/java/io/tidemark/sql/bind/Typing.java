@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.expression.Zoning;
 import com.google.common.collect.Streams;
 import io.tidemark.expression.CastContext;
 import io.tidemark.expression.Functions;
@@ -15,12 +16,14 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.text.TypeNames;
 import java.util.List;
 
-/** Applies the rules of {@link Functions}, and infers the types of parameters on the way. */
+/** Applies the rules of {@link Functions}, in the statement's time zone, and infers the types of parameters on the way. */
 public final class Typing {
   private final Parameters parameters;
+  private final Inputs inputs;
   private long addedCharacters;
 
-  Typing(Parameters parameters) {
+  Typing(Parameters parameters, Inputs inputs) {
+    this.inputs = inputs;
     this.parameters = parameters;
   }
 
@@ -53,7 +56,7 @@ public final class Typing {
                 signature.parameters().stream(),
                 (value, type) -> convert(value, type, CastContext.ASSIGNMENT))
             .toList();
-    return new Expr.Call(name, converted, signature.result());
+    return Zoning.call(new Expr.Call(name, converted, signature.result()), inputs.zone());
   }
 
   /** Gives a value of an open type the type text. */
@@ -109,6 +112,11 @@ public final class Typing {
         value instanceof Expr.Parameter parameter && isOpen(parameter)
             ? parameters.infer(parameter.index(), withoutModifiers(type))
             : value;
+    if (typed instanceof Expr.Literal && isOpen(typed)) {
+      typed = Zoning.literal(typed, type, inputs.zoneOfLiterals());
+    } else if (Functions.canCast(typed.type(), type, context)) {
+      typed = Zoning.cast(typed, type, inputs.zone());
+    }
     Expr converted = Functions.cast(typed, type, context);
     // The 8 characters of 1e131071 are written out.
     addedCharacters += Math.max(0, literalLength(converted) - literalLength(value));

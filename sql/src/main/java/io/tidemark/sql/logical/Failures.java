@@ -1,5 +1,6 @@
 package io.tidemark.sql.logical;
 
+import io.tidemark.expression.Zoning;
 import io.tidemark.expression.CastContext;
 import io.tidemark.expression.Functions;
 import io.tidemark.plan.Expr;
@@ -15,7 +16,7 @@ public final class Failures {
       Set.of(
           """
           and,or,not,in,= any,coalesce,nullif,least,greatest,||,concat,lower,upper,length,left,right,\
-          btrim,ltrim,rtrim,starts_with,date_trunc,date_bin,extract,date_part,now,current_epoch\
+          btrim,ltrim,rtrim,starts_with,date_bin,extract,date_part,now,current_epoch\
           """
               .split(","));
 
@@ -47,6 +48,10 @@ public final class Failures {
 
   private static boolean isSafe(Expr.Call call) {
     return switch (call.function()) {
+      case Zoning.ADD, "extract" + Zoning.IN_ZONE, "date_part" + Zoning.IN_ZONE -> true;
+      case "timezone" -> call.arguments().getFirst() instanceof Expr.Literal;
+      case "date_trunc" ->
+          call.arguments().size() == 2 || call.arguments().getLast() instanceof Expr.Literal;
       case "+", "-", "*" -> ROOMY.contains(call.type().kind());
       case "/", "%", "like", "not like", "ilike", "not ilike" ->
           call.arguments().getLast() instanceof Expr.Literal(String text, _)

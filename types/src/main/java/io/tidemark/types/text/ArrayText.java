@@ -12,14 +12,16 @@ import org.jspecify.annotations.Nullable;
 /** Arrays of one dimension as text: {@code {1,NULL,"a b"}}. */
 final class ArrayText {
   private final String text;
+  private final Zone zone;
   private int at;
 
-  private ArrayText(String text) {
+  private ArrayText(String text, Zone zone) {
+ this.zone = zone;
     this.text = text;
   }
 
-  static Vector parse(SqlType element, String text) {
-    return new ArrayText(text.trim()).read(element);
+  static Vector parse(SqlType element, String text, Zone zone) {
+    return new ArrayText(text.trim(), zone).read(element);
   }
 
   private Vector read(SqlType element) {
@@ -30,11 +32,11 @@ final class ArrayText {
     InputLimit limit = new InputLimit();
     expect('{');
     if (nextVisible() != '}') {
-      TextFormat.parse(element, readElement(), array);
+      TextFormat.parse(element, readElement(), zone, array);
       limit.countLast(array);
       while (nextVisible() == ',') {
         at++;
-        TextFormat.parse(element, readElement(), array);
+        TextFormat.parse(element, readElement(), zone, array);
         limit.countLast(array);
       }
     }
@@ -100,9 +102,9 @@ final class ArrayText {
         SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal: \"" + text + "\"");
   }
 
-  static String format(SqlType element, Vector array) {
+  static String format(SqlType element, Vector array, Zone zone) {
     return IntStream.range(0, array.size)
-        .mapToObj(i -> quote(TextFormat.format(element, array, i)))
+        .mapToObj(i -> quote(TextFormat.format(element, array, i, zone)))
         .collect(Collectors.joining(",", "{", "}"));
   }
 

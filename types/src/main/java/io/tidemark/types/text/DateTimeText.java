@@ -42,21 +42,23 @@ final class DateTimeText {
             : IsoTimestamps.OTHER_FORM;
     return day != IsoTimestamps.OTHER_FORM
         ? day
-        : Timestamps.date(read(SqlType.DATE, TextFormat.string(utf8, from, to)).day());
+        : Timestamps.date(read(SqlType.DATE, TextFormat.string(utf8, from, to), Zone.UTC).day());
   }
 
-  static long parseTimestamp(SqlType type, byte[] utf8, int from, int to) {
+  static long parseTimestamp(SqlType type, byte[] utf8, int from, int to, Zone zone) {
     boolean zoned = type.kind() == SqlType.Kind.TIMESTAMPTZ;
     long micros = IsoTimestamps.parse(utf8, from, to, zoned);
     if (micros != IsoTimestamps.OTHER_FORM) {
-      return micros;
+      return zone.isUtc() || !zoned || IsoTimestamps.hasOffset(utf8, from, to)
+          ? micros
+          : zone.toInstant(micros);
     }
-    Reading reading = read(type, TextFormat.string(utf8, from, to));
+    Reading reading = read(type, TextFormat.string(utf8, from, to), zone);
     return Timestamps.timestamp(
         reading.day(), reading.micros() - (zoned ? reading.offsetMicros() : 0));
   }
 
-  private static Reading read(SqlType type, String text) {
+  private static Reading read(SqlType type, String text, Zone zone) {
     String word = text.trim().toLowerCase(Locale.ROOT);
     if (word.equals("epoch")) {
       return new Reading(0, 0, 0);
@@ -74,7 +76,7 @@ final class DateTimeText {
       return new Reading(
           date.toEpochDay(),
           micros,
-          offsetSeconds(parts, date, micros) * Timestamps.MICROS_PER_SECOND);
+          offsetSeconds(parts, date, micros, zone) * Timestamps.MICROS_PER_SECOND);
     } catch (DateTimeException outOfRange) {
       throw new SqlException(
           SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"" + text + "\"");
@@ -116,10 +118,11 @@ final class DateTimeText {
     return micros;
   }
 
-  private static long offsetSeconds(Matcher parts, LocalDate date, long micros) {
-    String zone = parts.group("zone");
-    if (zone != null && zone.contains("/")) {
-      return Zones.offsetOfLocal(Zones.named(zone), date.atStartOfDay().plusNanos(micros * 1000));
+  private static long offsetSeconds(Matcher parts, LocalDate date, long micros, Zone assumed) {
+    if (parts.group("sign") == null) {
+      String name = parts.group("zone");
+      Zone zone = name == null ? assumed : name.contains("/") ? Zone.named(name) : Zone.UTC;
+      return zone.offsetOf(date.atStartOfDay().plusNanos(micros * 1000));
     }
     int hours = number(parts, "zoneHour");
     int minutes = number(parts, "zoneMinute");
@@ -137,7 +140,10 @@ final class DateTimeText {
     return digits == null ? 0 : Integer.parseInt(digits);
   }
 
-  static void format(SqlType type, long value, BytesVector into) {
+  static void format(SqlType type, long stored, Zone zone, BytesVector into) {
+    boolean zoned = type.kind() == SqlType.Kind.TIMESTAMPTZ;
+    int offset = zoned ? zone.offsetAt(stored) : 0;
+    long value = stored + offset * Timestamps.MICROS_PER_SECOND;
     boolean hasTime = type.kind() != SqlType.Kind.DATE;
     LocalDate date = LocalDate.ofEpochDay(hasTime ? Timestamps.dayOf(value) : value);
     StringBuilder text = new StringBuilder(MAX_TEXT_BYTES);
@@ -147,9 +153,20 @@ final class DateTimeText {
     if (hasTime) {
       appendTime(text.append(' '), Timestamps.microsOfDay(value));
     }
-    text.append(type.kind() == SqlType.Kind.TIMESTAMPTZ ? "+00" : "")
-        .append(date.getYear() > 0 ? "" : " BC");
-    into.add(text.toString());
+    if (zoned) {
+      appendOffset(text, offset);
+    }
+    into.add(text.append(date.getYear() > 0 ? "" : " BC").toString());
+  }
+
+  /** Appends a sign and hours, and minutes and seconds only as far as there are any. */
+  static StringBuilder appendOffset(StringBuilder text, int secondsAhead) {
+    long seconds = Math.abs((long) secondsAhead);
+    pad(text.append(secondsAhead < 0 ? '-' : '+'), seconds / 3600, 2);
+    if (seconds % 3600 != 0) {
+      pad(text.append(':'), seconds / 60 % 60, 2);
+    }
+    return seconds % 60 == 0 ? text : pad(text.append(':'), seconds % 60, 2);
   }
 
   /**

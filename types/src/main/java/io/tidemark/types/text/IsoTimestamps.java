@@ -66,6 +66,16 @@ public final class IsoTimestamps {
     return day * Timestamps.MICROS_PER_DAY + seconds * Timestamps.MICROS_PER_SECOND + micros;
   }
 
+  /** Tells whether a text that {@link #parse} has read ends with a zone. */
+  static boolean hasOffset(byte[] text, int from, int to) {
+    for (int at = from + SECONDS_END; at < to; at++) {
+      if (text[at] == 'Z' || text[at] == '+' || text[at] == '-') {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the day since 1970 that some {@link #DATE_BYTES} name. */
   static long day(byte[] text, int from) {
     int year = twoDigits(text, from, 99) * 100 + twoDigits(text, from + 2, 99);

@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and writes values of every type as PostgreSQL does, in the time zone UTC. */
+/** Reads and writes values of every type as PostgreSQL does. The time zone is UTC unless one is given. */
 public final class TextFormat {
   private static final byte[][] USUAL_BOOLEANS = {
     "true".getBytes(StandardCharsets.UTF_8), "false".getBytes(StandardCharsets.UTF_8)
@@ -36,6 +36,11 @@ public final class TextFormat {
    * @throws SqlException if the text is no such value. Nothing is appended then.
    */
   public static void parse(SqlType type, byte[] utf8, int offset, int length, Vector into) {
+    parse(type, utf8, offset, length, Zone.UTC, into);
+  }
+
+  /** Appends one value. A {@code timestamptz} without an offset is a local time of the zone. */
+  public static void parse(SqlType type, byte[] utf8, int offset, int length, Zone zone, Vector into) {
     int end = offset + length;
     switch (type.kind()) {
       case SMALLINT, INTEGER, BIGINT ->
@@ -44,7 +49,7 @@ public final class TextFormat {
       case TEXT, VARCHAR, UNKNOWN ->
           ((BytesVector) into).add(utf8, offset, Utf8.checkedLength(type, utf8, offset, end));
       case TIMESTAMP, TIMESTAMPTZ ->
-          ((LongVector) into).add(DateTimeText.parseTimestamp(type, utf8, offset, end));
+          ((LongVector) into).add(DateTimeText.parseTimestamp(type, utf8, offset, end, zone));
       case UUID -> BinaryText.parseUuid(utf8, offset, end, (BytesVector) into);
       case BYTEA -> BinaryText.parseBytea(utf8, offset, end, (BytesVector) into);
       case BOOLEAN -> ((LongVector) into).add(parseBoolean(utf8, offset, end) ? 1 : 0);
@@ -54,29 +59,41 @@ public final class TextFormat {
       case INTERVAL -> ((ObjectVector) into).add(IntervalText.parse(string(utf8, offset, end)));
       case ARRAY ->
           ((ObjectVector) into)
-              .add(ArrayText.parse(requireNonNull(type.element()), string(utf8, offset, end)));
+              .add(ArrayText.parse(requireNonNull(type.element()), string(utf8, offset, end), zone));
     }
   }
 
   /** Appends one value, or NULL for null. */
   public static void parse(SqlType type, @Nullable String text, Vector into) {
+    parse(type, text, Zone.UTC, into);
+  }
+
+  static void parse(SqlType type, @Nullable String text, Zone zone, Vector into) {
     if (text == null) {
       into.addNull();
     } else {
       byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
-      parse(type, utf8, 0, utf8.length, into);
+      parse(type, utf8, 0, utf8.length, zone, into);
     }
   }
 
   /** Returns a new vector that holds the one value, or NULL for null. */
   public static Vector parse(SqlType type, @Nullable String text) {
+    return parse(type, text, Zone.UTC);
+  }
+
+  public static Vector parse(SqlType type, @Nullable String text, Zone zone) {
     Vector vector = Vector.of(type);
-    parse(type, text, vector);
+    parse(type, text, zone, vector);
     return vector;
   }
 
   /** Appends the text of one value as a new row, which is NULL for NULL. */
   public static void format(SqlType type, Vector vector, int row, BytesVector into) {
+    format(type, vector, row, Zone.UTC, into);
+  }
+
+  public static void format(SqlType type, Vector vector, int row, Zone zone, BytesVector into) {
     if (vector.nulls[row]) {
       into.addNull();
       return;
@@ -88,7 +105,7 @@ public final class TextFormat {
       case BOOLEAN -> into.add(longAt(vector, row) != 0 ? "t" : "f");
       case REAL, DOUBLE ->
           into.add(NumberText.formatFloat(type, ((DoubleVector) vector).values[row]));
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.format(type, longAt(vector, row), into);
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.format(type, longAt(vector, row), zone, into);
       case UUID -> into.add(BinaryText.formatUuid(((BytesVector) vector).bytes(row)));
       case BYTEA -> into.add(BinaryText.formatBytea(((BytesVector) vector).bytes(row)));
       case INTERVAL ->
@@ -96,14 +113,18 @@ public final class TextFormat {
       case ARRAY ->
           into.add(
               ArrayText.format(
-                  requireNonNull(type.element()), (Vector) ((ObjectVector) vector).values[row]));
+                  requireNonNull(type.element()), (Vector) ((ObjectVector) vector).values[row], zone));
     }
   }
 
   /** Returns the text of one value, or null for NULL. */
   public static @Nullable String format(SqlType type, Vector vector, int row) {
+    return format(type, vector, row, Zone.UTC);
+  }
+
+  public static @Nullable String format(SqlType type, Vector vector, int row, Zone zone) {
     BytesVector text = new BytesVector();
-    format(type, vector, row, text);
+    format(type, vector, row, zone, text);
     return text.isNull(0) ? null : text.text(0);
   }
 

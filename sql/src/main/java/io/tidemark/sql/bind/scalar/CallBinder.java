@@ -1,5 +1,7 @@
 package io.tidemark.sql.bind.scalar;
 
+import io.tidemark.expression.CastContext;
+import io.tidemark.expression.Functions;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import io.tidemark.plan.Expr;
@@ -155,16 +157,16 @@ final class CallBinder {
     };
   }
 
-  /** The session's zone is always UTC, so in UTC this is only a cast. */
+  /** In UTC this is only a plan's own cast, which knows no zone. */
   Expr atTimeZone(Expr time, Expr zone) {
     if (!(zone instanceof Expr.Literal name && "utc".equalsIgnoreCase(name.text()))) {
       return function("timezone", List.of(zone, time));
     }
     if (time.type().equals(SqlType.TIMESTAMP)) {
-      return typing.cast(time, SqlType.TIMESTAMPTZ);
+      return Functions.cast(time, SqlType.TIMESTAMPTZ, CastContext.EXPLICIT);
     }
-    return typing.cast(
-        typing.argument(time, SqlType.TIMESTAMPTZ, "AT TIME ZONE"), SqlType.TIMESTAMP);
+    return Functions.cast(
+        typing.argument(time, SqlType.TIMESTAMPTZ, "AT TIME ZONE"), SqlType.TIMESTAMP, CastContext.EXPLICIT);
   }
 
   private Expr substring(SubstringContext substring) {

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -15,9 +16,9 @@ final class ExplainBinder {
   private ExplainBinder() {}
 
   static Statement bind(
-      ExplainContext explain, String script, Catalog catalog, Parameters parameters) {
+      ExplainContext explain, String script, Catalog catalog, Parameters parameters, Zone zone) {
     ParserRuleContext subject = explain.getChild(ParserRuleContext.class, 0);
-    Binding binding = new Binding(catalog, parameters, subject, null);
+    Binding binding = new Binding(catalog, parameters, subject, zone);
     if (explain.query() != null) {
       return new Statement.ExplainQuery(StatementBinder.query(explain.query(), binding).plan());
     }

@@ -1,5 +1,13 @@
 package io.tidemark.sql.bind.statement;
 
+import java.util.List;
+import io.tidemark.types.text.TextFormat;
+import io.tidemark.expression.Evaluator;
+import io.tidemark.expression.Functions;
+import io.tidemark.types.SqlType;
+import io.tidemark.sql.bind.Typing;
+import io.tidemark.plan.Expr;
+import io.tidemark.sql.grammar.SqlParser.SetZoneIntervalContext;
 import com.google.common.base.Ascii;
 import io.tidemark.plan.Statement;
 import io.tidemark.sql.bind.Errors;
@@ -39,6 +47,8 @@ final class SessionBinder {
       case SetDefaultModesContext set -> setModes(set.transactionModes(), "default_", false);
       case SetContext set ->
           new Statement.SetVariable(nameOf(set.variable()), valueOf(set), set.local != null);
+      case SetZoneIntervalContext set ->
+          new Statement.SetVariable("timezone", offsetOf(set), set.local != null);
       case ResetContext reset ->
           new Statement.SetVariable(
               reset.all != null ? "all" : nameOf(reset.variable()), null, false);
@@ -66,6 +76,20 @@ final class SessionBinder {
   /** No variable stands for TIME ZONE. */
   private static String nameOf(@Nullable VariableContext variable) {
     return variable == null ? "timezone" : Ascii.toLowerCase(variable.getText());
+  }
+
+  /** The last field is the unit of a bare number, and what is smaller than it is dropped. */
+  private static String offsetOf(SetZoneIntervalContext set) {
+    String text = set.STRING().getText().strip();
+    String unit = set.first == null ? "second" : set.intervalUnit().getLast().getText();
+    if (set.first != null
+        && !(set.first.getText().equals("hour") && (set.last == null || unit.equals("minute")))) {
+      throw Errors.syntax("time zone interval must be HOUR or HOUR TO MINUTE");
+    }
+    Expr written =
+        Typing.literal(text.matches("[+-]?[\\d.]+") ? text + " " + unit : text, SqlType.INTERVAL);
+    Expr offset = Functions.call("date_trunc", List.of(new Expr.Literal(unit, SqlType.TEXT), written));
+    return "INTERVAL '" + TextFormat.format(SqlType.INTERVAL, Evaluator.valueOf(offset), 0) + "'";
   }
 
   private static @Nullable String valueOf(SetContext set) {

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Statement;
@@ -28,13 +29,13 @@ public final class StatementBinder {
 
   /** {@code script} is the text that the statement was parsed from. */
   public static Statement bind(
-      StatementContext statement, String script, Catalog catalog, Parameters parameters) {
+      StatementContext statement, String script, Catalog catalog, Parameters parameters, Zone zone) {
     ParserRuleContext rule = statement.getChild(ParserRuleContext.class, 0);
-    Binding binding = new Binding(catalog, parameters, rule, null);
+    Binding binding = new Binding(catalog, parameters, rule, zone);
     return switch (rule) {
       case QueryContext query -> query(query, binding);
       case DefinitionContext definition -> DefinitionBinder.bind(definition, script, binding);
-      case ExplainContext explain -> ExplainBinder.bind(explain, script, catalog, parameters);
+      case ExplainContext explain -> ExplainBinder.bind(explain, script, catalog, parameters, zone);
       case WriteContext write -> new WriteBinder(binding).bind(write);
       case CopyContext copy -> CopyBinder.bind(copy, script, binding);
       case SubscribeContext subscribe -> SubscribeBinder.bind(subscribe, script, binding, null);

@@ -1,0 +1,125 @@
+package io.tidemark.types.text;
+
+import static io.tidemark.types.Timestamps.MICROS_PER_SECOND;
+
+import io.tidemark.types.Timestamps;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A time zone. Instants and local times are both microseconds since 1970. Zones are equal if their
+ * names are.
+ */
+public final class Zone {
+  public static final Zone UTC = new Zone("UTC", ZoneOffset.UTC.getRules());
+
+  private final String name;
+  private final ZoneRules rules;
+  private final boolean utc;
+
+  Zone(String name, ZoneRules rules) {
+    this.name = name;
+    this.rules = rules;
+    utc = rules.isFixedOffset() && rules.getOffset(Instant.EPOCH).equals(ZoneOffset.UTC);
+  }
+
+  /** Reads a name such as {@code Europe/Berlin}, or a POSIX rule such as {@code UTC+3}. */
+  public static Zone named(String name) {
+    return name.equals(UTC.name) ? UTC : ZoneNames.named(name);
+  }
+
+  /** Reads the value of SET TIME ZONE, which may also be a number of hours or an interval. */
+  public static Zone ofSetting(String value) {
+    return ZoneNames.ofSetting(value);
+  }
+
+  /** Reads the argument of AT TIME ZONE, which may also be an abbreviation such as {@code PST}. */
+  public static Zone ofArgument(String text) {
+    return ZoneNames.ofArgument(text);
+  }
+
+  /** Returns what SHOW gives, and what {@link #named} reads back. */
+  public String name() {
+    return name;
+  }
+
+  /** Returns what {@link #ofArgument} reads back. */
+  public String asArgument() {
+    return ZoneNames.asArgument(name);
+  }
+
+  /** Tells whether local time is always UTC, whatever the name. */
+  public boolean isUtc() {
+    return utc;
+  }
+
+  /** Returns how many seconds local time is ahead of UTC at an instant. */
+  public int offsetAt(long instant) {
+    return utc ? 0 : rules.getOffset(second(instant)).getTotalSeconds();
+  }
+
+  /**
+   * Returns how many seconds a local time is ahead of UTC. As in PostgreSQL, one that occurs twice
+   * is the later, and one that is skipped has the offset from before.
+   */
+  int offsetOf(LocalDateTime local) {
+    ZoneOffsetTransition change = rules.getTransition(local);
+    ZoneOffset offset =
+        change != null && change.isOverlap() ? change.getOffsetAfter() : rules.getOffset(local);
+    return offset.getTotalSeconds();
+  }
+
+  public long toLocal(long instant) {
+    return shifted(instant, offsetAt(instant));
+  }
+
+  public long toInstant(long local) {
+    return utc ? local : shifted(local, -offsetOf(Timestamps.toDateTime(local)));
+  }
+
+  /** Like {@link #toLocal}, but never falls: it stands still while the clocks repeat an hour. */
+  public long toLocalSteadily(long instant) {
+    long local = toLocal(instant);
+    ZoneOffsetTransition change = rules.getTransition(Timestamps.toDateTime(local));
+    return change != null && instant >= change.toEpochSecond() * MICROS_PER_SECOND
+        ? change.getDateTimeBefore().toEpochSecond(ZoneOffset.UTC) * MICROS_PER_SECOND - 1
+        : local;
+  }
+
+  /** Like {@link #toInstant}, but never falls: a skipped time is the instant of the change. */
+  public long toInstantSteadily(long local) {
+    ZoneOffsetTransition change = rules.getTransition(Timestamps.toDateTime(local));
+    return change != null && change.isGap()
+        ? change.toEpochSecond() * MICROS_PER_SECOND
+        : toInstant(local);
+  }
+
+  private static Instant second(long instant) {
+    return Instant.ofEpochSecond(Math.floorDiv(instant, MICROS_PER_SECOND));
+  }
+
+  private static long shifted(long timestamp, long seconds) {
+    return Timestamps.timestamp(
+        Timestamps.dayOf(timestamp),
+        Timestamps.microsOfDay(timestamp) + seconds * MICROS_PER_SECOND);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Zone zone && name.equals(zone.name);
+  }
+
+  @Override
+  public int hashCode() {
+    return name.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}
