@@ -1,0 +1,26 @@
+# Time zones
+
+**Problem.** The zone that a client sent was ignored, so a driver in New York wrote 21:00 and read back 16:00.
+
+**Choice.** The binder writes the zone into the plan. `Zoning` turns each cast or call that depends on a zone
+into one that names it, and reads literals into UTC. Nothing after the binder knows a session's zone, except
+the gateway's text formats. In UTC nothing is rewritten, so those plans are the ones from before.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| A zone in the evaluator's context | It has to travel with each scan, write and view to the workers, constant folding needs it, and a missed place is silently UTC. Not built. |
+| A zone in the type `timestamptz` | Types are compared for equality everywhere, and stored. Not built. |
+
+Every cast and call passes through `Typing`, so two hooks cover all statements. The price is a plan for each zone
+in the cache, at most 32 for one text, and that a `date` or `timestamp` key compared with a `timestamptz` is no
+look-up outside UTC, since that cast no longer keeps the order.
+
+## What was not obvious
+
+- `CET` is a zone with summer time in `SET`, and a fixed abbreviation in `AT TIME ZONE`. Plans spell the zone `:CET`.
+- The other settings that change results were already refused. Only `TimeZone` was ignored.
+- A view's `now()` filter needs a function of time that never falls, and `now() - INTERVAL '1 day'` falls twice a
+  year in New York. Refusing it would have broken that filter for each JDBC client outside UTC. Exact results need
+  several lifetimes for a row. The limit now stands still in that hour, which the manual says.
