@@ -14,8 +14,7 @@ the gateway's text formats. In UTC nothing is rewritten, so those plans are the 
 | A zone in the type `timestamptz` | Types are compared for equality everywhere, and stored. Not built. |
 
 Every cast and call passes through `Typing`, so two hooks cover all statements. The price is a plan for each zone
-in the cache, at most 32 for one text, and that a `date` or `timestamp` key compared with a `timestamptz` is no
-look-up outside UTC, since that cast no longer keeps the order.
+in the cache, at most 32 for one text.
 
 ## What was not obvious
 

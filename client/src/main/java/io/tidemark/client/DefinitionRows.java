@@ -34,7 +34,8 @@ final class DefinitionRows {
               row(
                   relation.name(),
                   Statement.ObjectKind.of(relation).noun(),
-                  staleness(relation, snapshot), timeZone(relation))));
+                  staleness(relation, snapshot),
+                  timeZone(relation))));
     } else if (table.equals(SystemRelations.DEPENDENCIES)) {
       published.forEach(relation ->
           relation

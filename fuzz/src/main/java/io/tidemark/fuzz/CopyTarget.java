@@ -1,6 +1,5 @@
 package io.tidemark.fuzz;
 
-import io.tidemark.types.text.Zone;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -12,6 +11,7 @@ import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.text.Zone;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -78,7 +78,7 @@ final class CopyTarget {
             options,
             table,
             IntStream.range(0, columns.size()).boxed().toList(),
- Zone.UTC,
+            Zone.UTC,
             batch -> {
               rows.addAll(ValueTarget.texts(table.types(), batch));
               IntStream.range(0, batch.size()).forEach(row -> writer.writeRow(batch, row, written));

@@ -1,8 +1,8 @@
 package io.tidemark.plan;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.text.Zone;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -41,6 +41,7 @@ public record Definition(String sql, List<Input> inputs, String timeZone) {
         sql,
         inputs.stream()
             .map(input -> new Input(ids.apply(input.relation()), input.name(), input.columns()))
-            .toList(), timeZone);
+            .toList(),
+        timeZone);
   }
 }

@@ -114,7 +114,8 @@ public final class SystemRelations {
           List.of(
               new Column("name", SqlType.TEXT),
               new Column("kind", SqlType.TEXT),
-              new Column("staleness", SqlType.INTERVAL), new Column("time_zone", SqlType.TEXT)));
+              new Column("staleness", SqlType.INTERVAL),
+              new Column("time_zone", SqlType.TEXT)));
 
   public static final Relation.Virtual DEPENDENCIES =
       new Relation.Virtual(

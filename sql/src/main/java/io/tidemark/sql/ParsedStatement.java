@@ -1,6 +1,5 @@
 package io.tidemark.sql;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Statement;
 import io.tidemark.sql.bind.Parameters;
@@ -8,6 +7,7 @@ import io.tidemark.sql.bind.statement.StatementBinder;
 import io.tidemark.sql.grammar.SqlParser.StatementContext;
 import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.text.Zone;
 import java.util.List;
 
 /** One statement with valid syntax. It is immutable, and may be bound often and on any thread. */

@@ -53,7 +53,9 @@ final class ClockInverse {
       return value - firstValue;
     }
     if (!lastStep.passes(value)) {
-      if (countsMicros && lastStep.value() - lastStep.valueBefore() == 1 && isFirst(value - lastShift(), value)) {
+      if (countsMicros
+          && lastStep.value() - lastStep.valueBefore() == 1
+          && isFirst(value - lastShift(), value)) {
         return value - lastShift();
       }
       Map.Entry<Long, Step> known = knownSteps.ceilingEntry(value);

@@ -2,9 +2,9 @@ package io.tidemark.dataflow.time;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.expression.Zoning;
-import io.tidemark.expression.Functions;
 import io.tidemark.expression.Evaluator;
+import io.tidemark.expression.Functions;
+import io.tidemark.expression.Zoning;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Interval;
 import io.tidemark.types.ObjectVector;
@@ -110,7 +110,8 @@ public record TimeCondition(Expr clock, String comparison, Expr value) {
     if (!(expr instanceof Expr.Call(String function, List<Expr> arguments, _))) {
       return expr;
     }
-    if (function.equals("timezone") && arguments.getFirst().type().kind() != SqlType.Kind.INTERVAL) {
+    if (function.equals("timezone")
+        && arguments.getFirst().type().kind() != SqlType.Kind.INTERVAL) {
       return Functions.call(Zoning.STEADY_TIMEZONE, arguments);
     }
     if (!function.equals(Zoning.ADD)) {

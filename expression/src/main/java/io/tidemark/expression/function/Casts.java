@@ -2,7 +2,6 @@ package io.tidemark.expression.function;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.expression.CastContext;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
@@ -15,6 +14,7 @@ import io.tidemark.types.SqlType.Kind;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
+import io.tidemark.types.text.Zone;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -67,7 +67,8 @@ public final class Casts {
       case REAL, DOUBLE -> toFloat(from, to);
       case DATE -> Arguments.longKernel(a -> Timestamps.dayOf(localTime(from, a.integer(0), zone)));
       case TIMESTAMP -> Arguments.longKernel(a -> localTime(from, a.integer(0), zone));
-      case TIMESTAMPTZ -> Arguments.longKernel(a -> zone.toInstant(localTime(from, a.integer(0), zone)));
+      case TIMESTAMPTZ ->
+          Arguments.longKernel(a -> zone.toInstant(localTime(from, a.integer(0), zone)));
       default -> elementwise(requireNonNull(from.element()), requireNonNull(to.element()), zone);
     };
   }

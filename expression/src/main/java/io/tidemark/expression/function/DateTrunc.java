@@ -5,7 +5,6 @@ import static io.tidemark.types.SqlType.TEXT;
 import static io.tidemark.types.SqlType.TIMESTAMP;
 import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Interval;
 import io.tidemark.types.LongVector;
@@ -16,6 +15,7 @@ import io.tidemark.types.TimeField;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TypeNames;
+import io.tidemark.types.text.Zone;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.util.List;
@@ -97,13 +97,16 @@ final class DateTrunc {
         long period = truncated[rows[i]];
         boolean wholeDays = unit(names.text(rows[i]), TIMESTAMPTZ).compareTo(TimeField.DAY) >= 0;
         long midnight = wholeDays ? zone.toInstant(period) : 0;
-        for (; i < count && names.starts[rows[i]] == start && names.lengths[rows[i]] == length; i++) {
+        for (;
+            i < count && names.starts[rows[i]] == start && names.lengths[rows[i]] == length;
+            i++) {
           int row = rows[i];
           if (wholeDays && truncated[row] != period) {
             period = truncated[row];
             midnight = zone.toInstant(period);
           }
-          truncated[row] = wholeDays ? midnight : truncated[row] + instants[row] - locals.values[row];
+          truncated[row] =
+              wholeDays ? midnight : truncated[row] + instants[row] - locals.values[row];
         }
       }
     };

@@ -10,13 +10,13 @@ import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 import static io.tidemark.types.Timestamps.MICROS_PER_HOUR;
 import static io.tidemark.types.Timestamps.MICROS_PER_MINUTE;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.types.Interval;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TimeField;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.text.TypeNames;
+import io.tidemark.types.text.Zone;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.temporal.IsoFields;

@@ -9,10 +9,10 @@ import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 import static io.tidemark.types.Timestamps.DAYS_PER_MONTH;
 import static io.tidemark.types.Timestamps.MICROS_PER_DAY;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.types.Interval;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
+import io.tidemark.types.text.Zone;
 import java.time.LocalDate;
 import java.util.List;
 

@@ -4,10 +4,10 @@ import static io.tidemark.types.SqlType.TEXT;
 import static io.tidemark.types.SqlType.TIMESTAMP;
 import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
+import io.tidemark.types.text.Zone;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
@@ -90,7 +90,8 @@ final class TimePatterns implements Arguments.Formula {
   private static Function<OffsetDateTime, String> offset(String keyword) {
     return time -> {
       int seconds = time.getOffset().getTotalSeconds();
-      String hours = String.format(Locale.ROOT, "%s%02d", seconds < 0 ? "-" : "+", Math.abs(seconds) / 3600);
+      String hours =
+          String.format(Locale.ROOT, "%s%02d", seconds < 0 ? "-" : "+", Math.abs(seconds) / 3600);
       String minutes = String.format(Locale.ROOT, "%02d", Math.abs(seconds) / 60 % 60);
       return switch (keyword) {
         case "TZH" -> hours;

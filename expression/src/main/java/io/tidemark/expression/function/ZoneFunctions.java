@@ -21,7 +21,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
-/** The functions that take a time zone as an argument. {@link Zoning} writes most of their calls. */
+/**
+ * The functions that take a time zone as an argument. {@link Zoning} writes most of their calls.
+ */
 final class ZoneFunctions {
   private ZoneFunctions() {}
 

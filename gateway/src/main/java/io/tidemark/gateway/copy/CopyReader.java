@@ -1,6 +1,5 @@
 package io.tidemark.gateway.copy;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -9,6 +8,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
+import io.tidemark.types.text.Zone;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -52,11 +52,15 @@ public final class CopyReader {
    * @param columns the table's columns that the data holds; the others become NULL
    */
   public CopyReader(
-      CopyOptions options, Relation.Table table, List<Integer> columns, Zone zone, Consumer<Batch> sink) {
+      CopyOptions options,
+      Relation.Table table,
+      List<Integer> columns,
+      Zone zone,
+      Consumer<Batch> sink) {
     this.options = options;
     this.table = table;
     this.columns = columns;
- this.zone = zone;
+    this.zone = zone;
     this.sink = sink;
     splitter = new FieldSplitter(options);
     headings = new Headings(columns.stream().map(i -> table.columns().get(i).name()).toList());

@@ -1,11 +1,11 @@
 package io.tidemark.gateway.copy;
 
-import io.tidemark.types.text.Zone;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.text.TextFormat;
+import io.tidemark.types.text.Zone;
 import java.util.Arrays;
 import java.util.List;
 
@@ -24,7 +24,7 @@ public final class CopyWriter {
   public CopyWriter(CopyOptions options, List<Column> columns, Zone zone) {
     this.options = options;
     this.columns = columns;
- this.zone = zone;
+    this.zone = zone;
   }
 
   public int columnCount() {

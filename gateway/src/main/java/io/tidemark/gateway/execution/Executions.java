@@ -37,7 +37,11 @@ public final class Executions {
       case Statement.Explain _ -> new Reading(Reads.open(session, planning, parameters), true);
       case Statement.Query _ -> SessionCalls.start(session, planning, parameters);
       case Statement.CopyOut copy -> {
-        CopyWriter writer = new CopyWriter(CopyOptions.of(copy.options()), copy.query().columns(), session.variables().current().zone());
+        CopyWriter writer =
+            new CopyWriter(
+                CopyOptions.of(copy.options()),
+                copy.query().columns(),
+                session.variables().current().zone());
         yield new CopyingOut(Reads.open(session, planning, parameters), writer);
       }
       case Statement.Subscribe subscribe ->

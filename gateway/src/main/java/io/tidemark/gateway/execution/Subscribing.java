@@ -59,7 +59,8 @@ public record Subscribing(
       values.add(TextFormat.format(types.get(i), parameters[i], 0));
     }
     Settings settings = session.variables().current();
-    Request request = new Request(statement.sql(), types, values, statement.query().columns(), settings.zone());
+    Request request =
+        new Request(statement.sql(), types, values, statement.query().columns(), settings.zone());
     Cluster cluster = session.services().cluster();
     Subscription subscription =
         new Subscription(

@@ -60,7 +60,12 @@ final class Writes {
     session.transaction().keep(planning.snapshot());
     Transaction writes = session.transaction().writes();
     return new CopyingIn(
-        new CopyReader(options, table, copy.columns(), session.variables().current().zone(), rows -> writes.insert(table, rows)));
+        new CopyReader(
+            options,
+            table,
+            copy.columns(),
+            session.variables().current().zone(),
+            rows -> writes.insert(table, rows)));
   }
 
   static void checkWritable(Session session) {

@@ -1,14 +1,14 @@
 package io.tidemark.gateway.planning;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import io.tidemark.types.text.Zone;
 import io.tidemark.plan.Catalog;
 import io.tidemark.sql.BoundStatement;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.text.Zone;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;

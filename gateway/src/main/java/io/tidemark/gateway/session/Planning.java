@@ -2,7 +2,6 @@ package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SqlText;
@@ -12,6 +11,7 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
+import io.tidemark.types.text.Zone;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

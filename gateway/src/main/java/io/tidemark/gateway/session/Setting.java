@@ -1,9 +1,9 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.text.Zone;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Matcher;

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.subscribe;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.client.Snapshot;
 import io.tidemark.expression.Functions;
 import io.tidemark.plan.Catalog;
@@ -16,6 +15,7 @@ import io.tidemark.query.ShardAccess;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import io.tidemark.types.text.Zone;
 import java.util.List;
 
 /** A query with its parameters, as it is planned for some range of epochs. */
@@ -31,7 +31,10 @@ record Followed(Planned planned, Vector[] parameters) {
     static Planned of(String sql, List<SqlType> parameterTypes, Zone zone, Catalog catalog) {
       Statement.Query bound =
           (Statement.Query)
-              ParsedStatement.parseAll(sql).getFirst().bind(catalog, parameterTypes, zone).statement();
+              ParsedStatement.parseAll(sql)
+                  .getFirst()
+                  .bind(catalog, parameterTypes, zone)
+                  .statement();
       PreparedQuery query = PreparedQuery.prepare(bound, catalog);
       return new Planned(
           bound,

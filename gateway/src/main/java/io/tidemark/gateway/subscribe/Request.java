@@ -1,8 +1,8 @@
 package io.tidemark.gateway.subscribe;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.text.Zone;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,4 +16,5 @@ public record Request(
     String sql,
     List<SqlType> parameterTypes,
     List<@Nullable String> parameters,
-    List<Column> columns, Zone zone) {}
+    List<Column> columns,
+    Zone zone) {}

@@ -2,7 +2,6 @@ package io.tidemark.gateway.subscribe;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.client.Cluster;
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.admission.Capacity;
@@ -10,6 +9,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.text.Zone;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,7 +37,8 @@ public final class Subscriptions implements AutoCloseable {
   private static final int SCANS_AT_ONCE = 4;
   private static final int MAX_PLANS = 256;
 
-  private record PlanKey(String sql, List<SqlType> parameterTypes, Zone zone, long catalogVersion) {}
+  private record PlanKey(
+      String sql, List<SqlType> parameterTypes, Zone zone, long catalogVersion) {}
 
   final Capacity capacity;
   final Differences differences;

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.format.BinaryFormat;
 import io.tidemark.gateway.planning.Plan;
@@ -16,6 +15,7 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.WireType;
 import io.tidemark.types.text.TextFormat;
+import io.tidemark.types.text.Zone;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

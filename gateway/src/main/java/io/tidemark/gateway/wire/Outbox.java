@@ -1,6 +1,5 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.types.text.Zone;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -18,6 +17,7 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.WireType;
 import io.tidemark.types.text.TextFormat;
+import io.tidemark.types.text.Zone;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,6 @@ package io.tidemark.gateway.wire;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.gateway.copy.CopyReader;
 import io.tidemark.gateway.execution.CopyingIn;
 import io.tidemark.gateway.execution.CopyingOut;
@@ -19,6 +18,7 @@ import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
+import io.tidemark.types.text.Zone;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

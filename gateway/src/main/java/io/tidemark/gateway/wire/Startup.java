@@ -43,7 +43,8 @@ sealed interface Startup {
       String database = fields.getOrDefault("database", "");
       List<String> extensions = new ArrayList<>();
       // As in PostgreSQL, a field of its own overrides an option.
-      Settings settings = withOptions(Settings.DEFAULTS, fields.getOrDefault("options", "").strip());
+      Settings settings =
+          withOptions(Settings.DEFAULTS, fields.getOrDefault("options", "").strip());
       for (var field : fields.entrySet()) {
         switch (field.getKey()) {
           case "user", "database", "options" -> {}

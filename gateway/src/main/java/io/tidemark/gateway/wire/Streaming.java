@@ -1,6 +1,5 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.gateway.execution.Subscribing;
@@ -9,6 +8,7 @@ import io.tidemark.gateway.subscribe.Chunk;
 import io.tidemark.gateway.subscribe.Subscription;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
+import io.tidemark.types.text.Zone;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,6 @@ package io.tidemark.gateway.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.types.text.Zone;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -14,6 +13,7 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
+import io.tidemark.types.text.Zone;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -142,7 +142,8 @@ class CopyFormatTest {
             values.add(TextFormat.format(SqlType.TEXT, batch.column(i % 2), i / 2));
           }
         };
-    CopyReader reader = new CopyReader(CopyOptions.of(options), TABLE, List.of(0, 1), Zone.UTC, sink);
+    CopyReader reader =
+        new CopyReader(CopyOptions.of(options), TABLE, List.of(0, 1), Zone.UTC, sink);
     for (byte b : data.getBytes(StandardCharsets.UTF_8)) {
       reader.read(new byte[] {b});
     }

@@ -2,7 +2,6 @@ package io.tidemark.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Definition;
 import io.tidemark.plan.Expr;
@@ -19,6 +18,7 @@ import io.tidemark.sql.subquery.Subqueries;
 import io.tidemark.sql.syntax.Limits;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.text.Zone;
 import java.util.HashMap;
 import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -52,7 +52,8 @@ public final class Binding {
     this(catalog, parameters, statement, new Inputs(earlier, Zone.named(earlier.timeZone())));
   }
 
-  private Binding(Catalog catalog, Parameters parameters, ParserRuleContext statement, Inputs inputs) {
+  private Binding(
+      Catalog catalog, Parameters parameters, ParserRuleContext statement, Inputs inputs) {
     this.catalog = catalog;
     this.definesView = statement instanceof CreateViewContext;
     this.readsSources = statement instanceof DefinitionContext;

@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.plan.Definition;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -10,6 +9,7 @@ import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.text.Zone;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.expression.Zoning;
 import com.google.common.collect.Streams;
 import io.tidemark.expression.CastContext;
 import io.tidemark.expression.Functions;
 import io.tidemark.expression.Signature;
+import io.tidemark.expression.Zoning;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.SessionFunctions;
@@ -16,7 +16,10 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.text.TypeNames;
 import java.util.List;
 
-/** Applies the rules of {@link Functions}, in the statement's time zone, and infers the types of parameters on the way. */
+/**
+ * Applies the rules of {@link Functions}, in the statement's time zone, and infers the types of
+ * parameters on the way.
+ */
 public final class Typing {
   private final Parameters parameters;
   private final Inputs inputs;

@@ -162,7 +162,8 @@ class TimeZonesTest {
     try (Connection connection = connectFrom("America/New_York", url)) {
       run(connection, "drop table if exists w", "create table w (n int, x timestamptz, d date)");
       try (PreparedStatement insert = connection.prepareStatement("insert into w values (?, ?)");
-          PreparedStatement day = connection.prepareStatement("select n from w where x::date = ?")) {
+          PreparedStatement day =
+              connection.prepareStatement("select n from w where x::date = ?")) {
         int n = 0;
         for (String zone : List.of("default", "'Asia/Tokyo'")) {
           run(connection, "set time zone " + zone);

@@ -16,7 +16,7 @@ final class ArrayText {
   private int at;
 
   private ArrayText(String text, Zone zone) {
- this.zone = zone;
+    this.zone = zone;
     this.text = text;
   }
 

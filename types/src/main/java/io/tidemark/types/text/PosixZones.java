@@ -18,8 +18,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Reads POSIX time zones, such as {@code UTC+3} or {@code CET-1CEST,M3.5.0,M10.5.0/3}. Their offsets
- * count westward, so the first of these is three hours behind UTC.
+ * Reads POSIX time zones, such as {@code UTC+3} or {@code CET-1CEST,M3.5.0,M10.5.0/3}. Their
+ * offsets count westward, so the first of these is three hours behind UTC.
  */
 final class PosixZones {
   private static final String TIME = "\\d{1,3}(?::[0-5]?\\d){0,2}";

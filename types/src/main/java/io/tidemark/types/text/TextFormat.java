@@ -21,7 +21,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and writes values of every type as PostgreSQL does. The time zone is UTC unless one is given. */
+/**
+ * Reads and writes values of every type as PostgreSQL does. The time zone is UTC unless one is
+ * given.
+ */
 public final class TextFormat {
   private static final byte[][] USUAL_BOOLEANS = {
     "true".getBytes(StandardCharsets.UTF_8), "false".getBytes(StandardCharsets.UTF_8)
@@ -40,7 +43,8 @@ public final class TextFormat {
   }
 
   /** Appends one value. A {@code timestamptz} without an offset is a local time of the zone. */
-  public static void parse(SqlType type, byte[] utf8, int offset, int length, Zone zone, Vector into) {
+  public static void parse(
+      SqlType type, byte[] utf8, int offset, int length, Zone zone, Vector into) {
     int end = offset + length;
     switch (type.kind()) {
       case SMALLINT, INTEGER, BIGINT ->
@@ -59,7 +63,8 @@ public final class TextFormat {
       case INTERVAL -> ((ObjectVector) into).add(IntervalText.parse(string(utf8, offset, end)));
       case ARRAY ->
           ((ObjectVector) into)
-              .add(ArrayText.parse(requireNonNull(type.element()), string(utf8, offset, end), zone));
+              .add(
+                  ArrayText.parse(requireNonNull(type.element()), string(utf8, offset, end), zone));
     }
   }
 
@@ -105,7 +110,8 @@ public final class TextFormat {
       case BOOLEAN -> into.add(longAt(vector, row) != 0 ? "t" : "f");
       case REAL, DOUBLE ->
           into.add(NumberText.formatFloat(type, ((DoubleVector) vector).values[row]));
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.format(type, longAt(vector, row), zone, into);
+      case DATE, TIMESTAMP, TIMESTAMPTZ ->
+          DateTimeText.format(type, longAt(vector, row), zone, into);
       case UUID -> into.add(BinaryText.formatUuid(((BytesVector) vector).bytes(row)));
       case BYTEA -> into.add(BinaryText.formatBytea(((BytesVector) vector).bytes(row)));
       case INTERVAL ->
@@ -113,7 +119,9 @@ public final class TextFormat {
       case ARRAY ->
           into.add(
               ArrayText.format(
-                  requireNonNull(type.element()), (Vector) ((ObjectVector) vector).values[row], zone));
+                  requireNonNull(type.element()),
+                  (Vector) ((ObjectVector) vector).values[row],
+                  zone));
     }
   }
 

@@ -1,9 +1,9 @@
 package io.tidemark.sql.bind.scalar;
 
-import io.tidemark.expression.CastContext;
-import io.tidemark.expression.Functions;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import io.tidemark.expression.CastContext;
+import io.tidemark.expression.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel;
@@ -166,7 +166,9 @@ final class CallBinder {
       return Functions.cast(time, SqlType.TIMESTAMPTZ, CastContext.EXPLICIT);
     }
     return Functions.cast(
-        typing.argument(time, SqlType.TIMESTAMPTZ, "AT TIME ZONE"), SqlType.TIMESTAMP, CastContext.EXPLICIT);
+        typing.argument(time, SqlType.TIMESTAMPTZ, "AT TIME ZONE"),
+        SqlType.TIMESTAMP,
+        CastContext.EXPLICIT);
   }
 
   private Expr substring(SubstringContext substring) {

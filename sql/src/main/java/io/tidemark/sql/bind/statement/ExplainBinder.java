@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -9,6 +8,7 @@ import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.ExplainContext;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.text.Zone;
 import org.antlr.v4.runtime.ParserRuleContext;
 
 /** Binds EXPLAIN. */

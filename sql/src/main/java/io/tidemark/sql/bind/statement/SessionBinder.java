@@ -1,16 +1,12 @@
 package io.tidemark.sql.bind.statement;
 
-import java.util.List;
-import io.tidemark.types.text.TextFormat;
+import com.google.common.base.Ascii;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.expression.Functions;
-import io.tidemark.types.SqlType;
-import io.tidemark.sql.bind.Typing;
 import io.tidemark.plan.Expr;
-import io.tidemark.sql.grammar.SqlParser.SetZoneIntervalContext;
-import com.google.common.base.Ascii;
 import io.tidemark.plan.Statement;
 import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.grammar.SqlParser.BeginContext;
 import io.tidemark.sql.grammar.SqlParser.CommitContext;
 import io.tidemark.sql.grammar.SqlParser.DeallocateContext;
@@ -24,10 +20,14 @@ import io.tidemark.sql.grammar.SqlParser.SessionContext;
 import io.tidemark.sql.grammar.SqlParser.SetContext;
 import io.tidemark.sql.grammar.SqlParser.SetDefaultModesContext;
 import io.tidemark.sql.grammar.SqlParser.SetModesContext;
+import io.tidemark.sql.grammar.SqlParser.SetZoneIntervalContext;
 import io.tidemark.sql.grammar.SqlParser.ShowContext;
 import io.tidemark.sql.grammar.SqlParser.TransactionModesContext;
 import io.tidemark.sql.grammar.SqlParser.VariableContext;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.text.TextFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -88,7 +88,8 @@ final class SessionBinder {
     }
     Expr written =
         Typing.literal(text.matches("[+-]?[\\d.]+") ? text + " " + unit : text, SqlType.INTERVAL);
-    Expr offset = Functions.call("date_trunc", List.of(new Expr.Literal(unit, SqlType.TEXT), written));
+    Expr offset =
+        Functions.call("date_trunc", List.of(new Expr.Literal(unit, SqlType.TEXT), written));
     return "INTERVAL '" + TextFormat.format(SqlType.INTERVAL, Evaluator.valueOf(offset), 0) + "'";
   }
 

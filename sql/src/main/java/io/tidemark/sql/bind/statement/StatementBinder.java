@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Statement;
@@ -20,6 +19,7 @@ import io.tidemark.sql.grammar.SqlParser.StatementContext;
 import io.tidemark.sql.grammar.SqlParser.SubscribeContext;
 import io.tidemark.sql.grammar.SqlParser.WriteContext;
 import io.tidemark.sql.optimize.Optimizer;
+import io.tidemark.types.text.Zone;
 import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
 
@@ -29,7 +29,11 @@ public final class StatementBinder {
 
   /** {@code script} is the text that the statement was parsed from. */
   public static Statement bind(
-      StatementContext statement, String script, Catalog catalog, Parameters parameters, Zone zone) {
+      StatementContext statement,
+      String script,
+      Catalog catalog,
+      Parameters parameters,
+      Zone zone) {
     ParserRuleContext rule = statement.getChild(ParserRuleContext.class, 0);
     Binding binding = new Binding(catalog, parameters, rule, zone);
     return switch (rule) {
