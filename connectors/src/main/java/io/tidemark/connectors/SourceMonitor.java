@@ -1,5 +1,7 @@
 package io.tidemark.connectors;
 
+import java.util.stream.IntStream;
+
 /** Keeps finding out, in the background, what partitions a source has. Safe from any thread. */
 public interface SourceMonitor extends AutoCloseable {
   /** Returns the latest finding without blocking. */
@@ -22,5 +24,12 @@ public interface SourceMonitor extends AutoCloseable {
    * @param ends the offset after each partition's last committed event
    * @param askedMillis the wall time before the ends were asked for
    */
-  record Found(String identity, long[] starts, long[] ends, long askedMillis) implements Finding {}
+  record Found(String identity, long[] starts, long[] ends, long askedMillis) implements Finding {
+    /** Returns how many offsets lie between these and the ends. Those that are missing are 0. */
+    public long eventsAfter(long[] offsets) {
+      return IntStream.range(0, ends.length)
+          .mapToLong(p -> Math.max(0, ends[p] - (p < offsets.length ? offsets[p] : 0)))
+          .sum();
+    }
+  }
 }

@@ -33,6 +33,12 @@ public interface SourceReader extends AutoCloseable {
    */
   default void expect(int partition, int mark) {}
 
+  /**
+   * Says that deletes written from this wall time on may be unread. Reading fails where the log may
+   * have forgotten one of them. With {@link #UNLIMITED}, as at first, no delete is needed.
+   */
+  default void needsDeletesSince(long wallMillis) {}
+
   /** Keeps the partition's position from passing an offset, until it is limited anew. */
   void limit(int partition, long endOffset);
 
@@ -41,7 +47,8 @@ public interface SourceReader extends AutoCloseable {
 
   /**
    * Delivers up to about {@code maxEvents} events, taking turns among the partitions, and returns
-   * how many. A partition stops before its first event whose record time lies after the horizon.
+   * how many. A partition stops before its first event whose record time lies after the horizon,
+   * unless the events that follow show that time to be a stray one.
    */
   int poll(int maxEvents, long horizonMillis, Sink sink);
 

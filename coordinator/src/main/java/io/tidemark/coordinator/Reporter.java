@@ -30,7 +30,6 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 
 /** Describes the cluster for the system tables. */
 final class Reporter {
@@ -193,8 +192,7 @@ final class Reporter {
       case SourceMonitor.Unreachable(String reason) ->
           new SourceReport(source.name(), "unreachable", null, reason);
       case SourceMonitor.Found found -> {
-        long read = LongStream.of(progress == null ? found.starts() : progress.offsets()).sum();
-        long lag = Math.max(0, LongStream.of(found.ends()).sum() - read);
+        long lag = found.eventsAfter(progress == null ? found.starts() : progress.offsets());
         yield new SourceReport(source.name(), source.paused() ? "paused" : "running", lag, null);
       }
     };

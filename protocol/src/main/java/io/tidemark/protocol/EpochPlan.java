@@ -26,6 +26,7 @@ public record EpochPlan(
    * @param marks those of the starts; partitions past its end have none
    * @param reading false while the source is paused, has failed, or has no view
    * @param horizonMillis events with later record times wait for a later epoch
+   * @param deletesSinceMillis as {@code SourceReader.needsDeletesSince} defines it
    * @param replays the new views that read this source
    */
   public record Feed(
@@ -35,6 +36,7 @@ public record EpochPlan(
       int[] marks,
       boolean reading,
       long horizonMillis,
+      long deletesSinceMillis,
       List<Replay> replays) {}
 
   /**

@@ -8,6 +8,12 @@ package io.tidemark.protocol;
  * @param offsets each partition's next offset
  * @param marks for each offset, as {@code SourceReader.mark} defines it
  * @param completeMillis the tables hold all events that the source held at this wall time
+ * @param beganMillis the wall time before which nothing was read, or 0 if that is not known
  */
 public record SourceProgress(
-    String identity, long[] origins, long[] offsets, int[] marks, long completeMillis) {}
+    String identity,
+    long[] origins,
+    long[] offsets,
+    int[] marks,
+    long completeMillis,
+    long beganMillis) {}

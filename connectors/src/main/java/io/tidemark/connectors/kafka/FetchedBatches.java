@@ -17,15 +17,15 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /**
  * What one fetch brought for one partition.
  *
  * @param committed the batches that hold events, without markers and aborted transactions
- * @param last the last whole batch of any kind, if there is one
+ * @param all the whole batches of any kind
  */
-record FetchedBatches(List<DefaultRecordBatch> committed, @Nullable RecordBatch last) {
+record FetchedBatches(List<DefaultRecordBatch> committed, List<DefaultRecordBatch> all) {
   /** Throws a {@link KafkaException} if a batch is damaged. */
   static FetchedBatches of(PartitionData data) throws UnreadableLog {
     // A copy, or a partition that has to wait would keep the whole response in memory.
@@ -37,7 +37,7 @@ record FetchedBatches(List<DefaultRecordBatch> committed, @Nullable RecordBatch 
     upcoming.addAll(Objects.requireNonNullElse(data.abortedTransactions(), List.of()));
     Set<Long> abortingProducers = new HashSet<>();
     List<DefaultRecordBatch> committed = new ArrayList<>();
-    RecordBatch last = null;
+    List<DefaultRecordBatch> all = new ArrayList<>();
     for (RecordBatch any : MemoryRecords.readableRecords(own).batches()) {
       if (!(any instanceof DefaultRecordBatch batch)) {
         throw new UnreadableLog("offset " + any.lastOffset() + " has a format from before 2017");
@@ -54,9 +54,35 @@ record FetchedBatches(List<DefaultRecordBatch> committed, @Nullable RecordBatch 
           && !(batch.isTransactional() && abortingProducers.contains(batch.producerId()))) {
         committed.add(batch);
       }
-      last = batch;
+      all.add(batch);
     }
-    return new FetchedBatches(committed, last);
+    return new FetchedBatches(committed, all);
+  }
+
+  /** Returns whether compaction has removed a record at or after the offset. */
+  boolean hasGapFrom(long offset) {
+    long expected = offset;
+    for (DefaultRecordBatch batch : all) {
+      if (batch.baseOffset() > expected
+          || countFrom(batch, expected) < batch.nextOffset() - expected) {
+        return true;
+      }
+      expected = batch.nextOffset();
+    }
+    return false;
+  }
+
+  private static long countFrom(DefaultRecordBatch batch, long offset) {
+    if (batch.baseOffset() >= offset) {
+      return batch.countOrNull();
+    }
+    long count = 0;
+    try (var records = batch.skipKeyValueIterator(BufferSupplier.NO_CACHING)) {
+      while (records.hasNext()) {
+        count += records.next().offset() >= offset ? 1 : 0;
+      }
+    }
+    return count;
   }
 
   private static boolean isAbortMarker(DefaultRecordBatch batch) {

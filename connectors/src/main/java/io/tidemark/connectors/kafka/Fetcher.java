@@ -67,13 +67,18 @@ final class Fetcher implements AutoCloseable {
   private static final int MAX_OUTDATED_FETCHES = 200;
 
   /** A leader that is cut off from its cluster gives no error, and no new records either. */
-  private static final long SECOND_OPINION_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long SECOND_OPINION_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** One fetch. */
+  private record Asked(
+      Layout layout, Node leader, long wallMillis, Map<Integer, PartitionBuffer> partitions) {}
 
   private final TopicLink link;
   private final Clock clock;
+  private final Tombstones tombstones;
   private final Set<PartitionBuffer> inFlight = new HashSet<>();
   private final Map<Integer, Integer> damagedFetches = new HashMap<>();
-  private int outdatedFetches;
+  private final Map<Integer, Integer> outdatedFetches = new HashMap<>();
   private Errors lastRefusal = Errors.NONE;
   private long secondOpinionNanos;
   private long lastPollNanos;
@@ -86,10 +91,15 @@ final class Fetcher implements AutoCloseable {
   Fetcher(TopicLink link, Clock clock) {
     this.link = link;
     this.clock = clock;
+    tombstones = new Tombstones(link, clock);
     lastPollNanos = clock.nanos() - QUIET_NANOS;
     nextFetchNanos = clock.nanos();
     aimNanos = clock.nanos();
     secondOpinionNanos = clock.nanos();
+  }
+
+  void needsDeletesSince(long wallMillis) {
+    tombstones.neededSince(wallMillis);
   }
 
   /** Lets no fetch wait past an instant. */
@@ -105,7 +115,6 @@ final class Fetcher implements AutoCloseable {
     lastPollNanos = clock.nanos();
     if (lastPollNanos - secondOpinionNanos > SECOND_OPINION_NANOS) {
       secondOpinionNanos = lastPollNanos;
-      outdatedFetches = 0;
       link.refreshElsewhere();
     }
     link.poll();
@@ -162,7 +171,7 @@ final class Fetcher implements AutoCloseable {
       Node leader = layout.leaders().get(partition.index);
       if (leader == null) {
         link.refresh();
-      } else if (partition.bufferedBytes() < share && !inFlight.contains(partition)) {
+      } else if (partition.wantsMore(share) && !inFlight.contains(partition)) {
         byLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(partition);
       }
     }
@@ -209,7 +218,8 @@ final class Fetcher implements AutoCloseable {
                 wanted)
             .isolationLevel(IsolationLevel.READ_COMMITTED)
             .setMaxBytes(BUDGET_BYTES);
-    link.brokers().send(leader, request, response -> onAnswer(layout, asked, response));
+    Asked fetch = new Asked(layout, leader, clock.wallMillis(), asked);
+    link.brokers().send(leader, request, response -> onAnswer(fetch, response));
   }
 
   private int waitMillis() {
@@ -217,8 +227,8 @@ final class Fetcher implements AutoCloseable {
     return left > 0 ? (int) Math.min(left, MAX_WAIT_MILLIS) : MAX_WAIT_MILLIS;
   }
 
-  private void onAnswer(
-      Layout layout, Map<Integer, PartitionBuffer> asked, ClientResponse response) {
+  private void onAnswer(Asked fetch, ClientResponse response) {
+    Map<Integer, PartitionBuffer> asked = fetch.partitions();
     asked.values().removeIf(partition -> !inFlight.remove(partition));
     if (response.versionMismatch() != null) {
       failure = new UnreadableLog("Kafka 3.1 or later is needed");
@@ -229,7 +239,7 @@ final class Fetcher implements AutoCloseable {
           PartitionBuffer partition = asked.get(data.partitionIndex());
           try {
             if (partition != null) {
-              take(layout, partition, data);
+              take(fetch, partition, data);
             }
           } catch (UnreadableLog e) {
             failure = e.inPartition(data.partitionIndex());
@@ -241,13 +251,13 @@ final class Fetcher implements AutoCloseable {
     }
   }
 
-  private void take(Layout layout, PartitionBuffer partition, PartitionData data)
+  private void take(Asked fetch, PartitionBuffer partition, PartitionData data)
       throws UnreadableLog {
     Errors error = Errors.forCode(data.errorCode());
     long offset = partition.fetchOffset();
     if (error == Errors.OFFSET_OUT_OF_RANGE
-        && isOutdated(layout, partition)
-        && ++outdatedFetches < MAX_OUTDATED_FETCHES) {
+        && isOutdated(fetch.layout(), partition)
+        && outdatedFetches.merge(partition.index, 1, Integer::sum) < MAX_OUTDATED_FETCHES) {
       link.refreshElsewhere();
       retryLater();
       return;
@@ -269,8 +279,12 @@ final class Fetcher implements AutoCloseable {
       return;
     }
     try {
-      partition.append(FetchedBatches.of(data), data.lastStableOffset());
+      FetchedBatches fetched = FetchedBatches.of(data);
+      if (tombstones.allow(fetch.leader(), partition, fetched)) {
+        partition.append(fetched, data.lastStableOffset(), fetch.wallMillis());
+      }
       damagedFetches.remove(partition.index);
+      outdatedFetches.remove(partition.index);
     } catch (KafkaException e) {
       if (damagedFetches.merge(partition.index, 1, Integer::sum) >= MAX_DAMAGED_FETCHES) {
         throw new UnreadableLog("a batch from offset " + offset + " on is damaged", e);

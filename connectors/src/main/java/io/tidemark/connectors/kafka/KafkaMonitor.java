@@ -7,39 +7,67 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Function;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Asks for a topic's layout and then for its partitions' offsets, a few times a second. */
+/**
+ * Asks for a topic's offsets a few times a second. A leader that is cut off from its cluster goes
+ * on answering with its old offsets, so they count only if every live replica still names it.
+ */
 final class KafkaMonitor implements SourceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaMonitor.class);
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final Duration WAIT = Duration.ofMillis(2);
   private static final Duration WAIT_IN_OUTAGE = Duration.ofMillis(20);
 
-  /** A question for one leader, and where its answers go. */
-  private record Question(Node leader, List<Integer> partitions, long which, long[] answers) {}
+  /** A broker that is silent for this long counts as unreachable, before its request times out. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long SECOND_OPINION_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** A request, and what takes its answer and returns what is wrong with it, or null. */
+  private record Question(
+      Node broker,
+      AbstractRequest.Builder<?> request,
+      Function<ClientResponse, @Nullable String> reader) {}
+
+  /** The questions about one layout, and what their answers come to. */
+  private static final class Round {
+    final Layout layout;
+    final long startNanos;
+    final List<Question> unsent = new ArrayList<>();
+    final List<Node> awaited = new ArrayList<>();
+    Finding finding;
+
+    Round(Layout layout, long startNanos, Finding finding) {
+      this.layout = layout;
+      this.startNanos = startNanos;
+      this.finding = finding;
+    }
+
+    /** Brokers may disagree on who is live, which must not keep a round from ending. */
+    boolean isAbout(Layout other) {
+      return layout.id().equals(other.id()) && layout.leaderEpochs().equals(other.leaderEpochs());
+    }
+  }
 
   private final TopicLink link;
   private final Loop loop;
   private final Clock clock;
-  private final List<Question> unsent = new ArrayList<>();
-  private int unanswered;
-
-  /** What this round will report once all answers are in; null while it waits for the layout. */
-  private @Nullable Finding draft;
+  private @Nullable Round round;
+  private long secondOpinionNanos;
 
   private volatile Finding latest = new Unreachable("no answer from the brokers yet");
   private volatile boolean closed;
@@ -48,6 +76,7 @@ final class KafkaMonitor implements SourceMonitor {
     this.clock = clock;
     this.link = link;
     this.loop = loop;
+    secondOpinionNanos = clock.nanos();
   }
 
   static KafkaMonitor start(TopicLink link, SourceType.Surroundings surroundings) {
@@ -71,85 +100,132 @@ final class KafkaMonitor implements SourceMonitor {
       link.close();
       return;
     }
-    unsent.removeIf(this::trySend);
+    if (clock.nanos() - secondOpinionNanos > SECOND_OPINION_NANOS) {
+      secondOpinionNanos = clock.nanos();
+      link.refreshElsewhere();
+    }
     link.poll();
     Layout layout = link.layout();
-    String problem = link.problem();
-    if (draft == null && layout != null && !link.refreshing()) {
-      draft = prepareQuestions(layout);
-    } else if (draft == null && problem != null) {
-      publish(new Unreachable(problem));
-    }
-    if (draft != null && unsent.isEmpty() && unanswered == 0) {
-      publish(draft);
-      draft = null;
-      link.refresh();
+    if (layout == null) {
+      String problem = link.problem();
+      publish(problem == null ? latest : new Unreachable(problem));
+    } else if (advance(layout)) {
       loop.schedule(PAUSE, this::step);
-    } else {
-      loop.schedule(problem == null ? WAIT : WAIT_IN_OUTAGE, this::step);
+      return;
     }
+    loop.schedule(latest instanceof Found ? WAIT : WAIT_IN_OUTAGE, this::step);
   }
 
-  private Finding prepareQuestions(Layout layout) {
+  /** Returns whether the round is over. One about leaders that have since changed starts again. */
+  private boolean advance(Layout layout) {
+    Round current = round != null && round.isAbout(layout) ? round : start(layout);
+    round = current;
+    current.unsent.removeIf(question -> trySend(current, question));
+    if (current.awaited.isEmpty()) {
+      publish(current.finding);
+      round = null;
+      if (current.finding instanceof Unreachable) {
+        link.refreshElsewhere();
+      }
+      return true;
+    }
+    if (clock.nanos() - current.startNanos > PATIENCE_NANOS) {
+      publish(new Unreachable(link.brokers().trouble(current.awaited.getFirst())));
+      link.refreshElsewhere();
+    }
+    return false;
+  }
+
+  private Round start(Layout layout) {
     if (layout.leaders().size() < layout.partitions()) {
-      return new Unreachable("a partition of topic \"" + link.topic() + "\" has no leader");
+      return new Round(
+          layout,
+          clock.nanos(),
+          new Unreachable("a partition of topic \"" + link.topic() + "\" has no leader"));
     }
     long[] starts = new long[layout.partitions()];
     long[] ends = new long[layout.partitions()];
-    Map<Node, List<Integer>> byLeader = new LinkedHashMap<>();
+    Round started =
+        new Round(
+            layout, clock.nanos(), new Found(layout.identity(), starts, ends, clock.wallMillis()));
+    for (Node broker : layout.replicas()) {
+      started.unsent.add(new Question(broker, link.question(), answer -> confirm(broker, answer)));
+      if (layout.leaders().containsValue(broker)) {
+        started.unsent.add(offsets(layout, broker, ListOffsetsRequest.EARLIEST_TIMESTAMP, starts));
+        started.unsent.add(offsets(layout, broker, ListOffsetsRequest.LATEST_TIMESTAMP, ends));
+      }
+    }
+    started.unsent.forEach(question -> started.awaited.add(question.broker()));
+    return started;
+  }
+
+  /** A broker that lags behind the others knows of no later leader, which is all that is asked. */
+  private @Nullable String confirm(Node broker, ClientResponse answer) {
+    String problem = link.learn(broker, answer);
+    return TopicLink.OUTDATED.equals(problem) ? null : problem;
+  }
+
+  private Question offsets(Layout layout, Node leader, long which, long[] answers) {
+    ListOffsetsTopic topic = new ListOffsetsTopic().setName(link.topic());
     layout
         .leaders()
-        .forEach((partition, leader) ->
-            byLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(partition));
-    byLeader.forEach((leader, led) -> {
-      unsent.add(new Question(leader, led, ListOffsetsRequest.EARLIEST_TIMESTAMP, starts));
-      unsent.add(new Question(leader, led, ListOffsetsRequest.LATEST_TIMESTAMP, ends));
-    });
-    return new Found(layout.identity(), starts, ends, clock.wallMillis());
-  }
-
-  /** Returns whether the question is dealt with: sent, or given up. */
-  private boolean trySend(Question question) {
-    Brokers brokers = link.brokers();
-    // Read first, because asking for readiness starts the next attempt to connect.
-    boolean failed = brokers.failed(question.leader());
-    if (!brokers.ready(question.leader())) {
-      if (failed) {
-        draft = new Unreachable(link.brokers().trouble(question.leader()));
-      }
-      return failed;
-    }
-    ListOffsetsTopic topic = new ListOffsetsTopic().setName(link.topic());
-    for (int index : question.partitions()) {
-      topic
-          .partitions()
-          .add(new ListOffsetsPartition().setPartitionIndex(index).setTimestamp(question.which()));
-    }
-    unanswered++;
-    brokers.send(
-        question.leader(),
+        .forEach((index, broker) -> {
+          if (broker.equals(leader)) {
+            topic
+                .partitions()
+                .add(
+                    new ListOffsetsPartition()
+                        .setPartitionIndex(index)
+                        .setCurrentLeaderEpoch(layout.leaderEpochs().getOrDefault(index, -1))
+                        .setTimestamp(which));
+          }
+        });
+    return new Question(
+        leader,
         ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_COMMITTED)
             .setTargetTimes(List.of(topic)),
-        response -> onAnswer(question, response));
-    return true;
+        response -> readOffsets(leader, response, answers));
   }
 
-  private void onAnswer(Question question, ClientResponse response) {
-    unanswered--;
+  private @Nullable String readOffsets(Node leader, ClientResponse response, long[] answers) {
     if (!(response.responseBody() instanceof ListOffsetsResponse offsets)) {
-      draft = new Unreachable(link.brokers().trouble(question.leader()));
-      return;
+      return link.brokers().trouble(leader);
     }
     for (var topic : offsets.topics()) {
       for (var partition : topic.partitions()) {
         Errors error = Errors.forCode(partition.errorCode());
-        if (error == Errors.NONE) {
-          question.answers()[partition.partitionIndex()] = partition.offset();
-        } else {
-          draft =
-              new Unreachable("partition " + partition.partitionIndex() + ": " + error.message());
+        if (error != Errors.NONE) {
+          return "partition " + partition.partitionIndex() + ": " + error.message();
         }
+        answers[partition.partitionIndex()] = partition.offset();
       }
+    }
+    return null;
+  }
+
+  /** Returns whether the question is dealt with: sent, or given up. */
+  private boolean trySend(Round asking, Question question) {
+    Brokers brokers = link.brokers();
+    Node broker = question.broker();
+    // Read first, because asking for readiness starts the next attempt to connect.
+    boolean failed = brokers.failed(broker);
+    if (brokers.ready(broker)) {
+      brokers.send(
+          broker,
+          question.request(),
+          response -> settle(asking, broker, question.reader().apply(response)));
+      return true;
+    }
+    if (failed) {
+      settle(asking, broker, brokers.trouble(broker));
+    }
+    return failed;
+  }
+
+  /** The first problem is the cause, and later ones mostly follow from it. */
+  private static void settle(Round asking, Node broker, @Nullable String problem) {
+    if (asking.awaited.remove(broker) && problem != null && asking.finding instanceof Found) {
+      asking.finding = new Unreachable(problem);
     }
   }
 

@@ -52,6 +52,11 @@ final class KafkaReader implements SourceReader {
   }
 
   @Override
+  public void needsDeletesSince(long wallMillis) {
+    fetcher.needsDeletesSince(wallMillis);
+  }
+
+  @Override
   public void aimAt(long nanos) {
     fetcher.aimAt(nanos);
   }

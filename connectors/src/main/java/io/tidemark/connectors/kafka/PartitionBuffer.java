@@ -3,6 +3,7 @@ package io.tidemark.connectors.kafka;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.Optional;
 import org.apache.kafka.common.record.TimestampType;
@@ -17,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class PartitionBuffer {
   private static final long NO_ANSWER = -1;
 
+  /** How many later records, and how many later batches, may outvote a record's time. */
+  private static final int MOST_VOTES = 15;
+
+  private static final int LEAST_VOTES = 2;
+
   final String identity;
   final int index;
   long limit = SourceReader.UNLIMITED;
@@ -30,6 +36,7 @@ final class PartitionBuffer {
   private long position;
   private long fetchOffset;
   private long stableEnd = NO_ANSWER;
+  private long caughtUpMillis;
   private long lastMillis = Backlog.UNKNOWN;
   private int fetchedEpoch = SourceReader.NO_MARK;
   private int deliveredEpoch = SourceReader.NO_MARK;
@@ -64,8 +71,13 @@ final class PartitionBuffer {
     return stableEnd != NO_ANSWER && fetchOffset >= stableEnd;
   }
 
-  int bufferedBytes() {
-    return bufferedBytes;
+  /** Returns the last wall time at which the log held nothing unfetched, or 0. */
+  long caughtUpMillis() {
+    return caughtUpMillis;
+  }
+
+  boolean wantsMore(int shareBytes) {
+    return bufferedBytes < shareBytes || lacksVotes();
   }
 
   /** Returns the leader epoch under which the record before the fetch offset was written. */
@@ -73,17 +85,18 @@ final class PartitionBuffer {
     return fetchedEpoch < 0 ? Optional.empty() : Optional.of(fetchedEpoch);
   }
 
-  void append(FetchedBatches fetched, long lastStableOffset) {
+  void append(FetchedBatches fetched, long lastStableOffset, long askedMillis) {
     for (DefaultRecordBatch batch : fetched.committed()) {
       batches.add(batch);
       bufferedBytes += batch.sizeInBytes();
     }
-    RecordBatch last = fetched.last();
-    if (last != null) {
+    if (!fetched.all().isEmpty()) {
+      RecordBatch last = fetched.all().getLast();
       fetchOffset = Math.max(fetchOffset, last.nextOffset());
       fetchedEpoch = last.partitionLeaderEpoch();
     }
     stableEnd = Math.max(stableEnd, lastStableOffset);
+    caughtUpMillis = isCaughtUp() ? askedMillis : caughtUpMillis;
   }
 
   /** Decodes up to {@code maxEvents} records, and returns how many, rejected ones included. */
@@ -106,7 +119,7 @@ final class PartitionBuffer {
           decoder.add(index, record, sink);
           count++;
           position = record.offset + 1;
-          lastMillis = record.timeMillis;
+          lastMillis = Math.min(record.timeMillis, horizonMillis);
           more = advance(record);
         } while (more
             && count < maxEvents
@@ -133,14 +146,56 @@ final class PartitionBuffer {
       return new Backlog(0, Backlog.UNKNOWN);
     }
     if (cursor != null) {
-      return new Backlog(stableEnd - cursor.offset, cursor.timeMillis);
+      return new Backlog(stableEnd - cursor.offset, oldestMillis(cursor.timeMillis));
     }
     if (!batches.isEmpty()) {
-      return new Backlog(stableEnd - position, firstMillis(batches.getFirst()));
+      return new Backlog(stableEnd - position, oldestMillis(firstMillis(batches.getFirst())));
     }
     return fetchOffset < stableEnd
         ? new Backlog(stableEnd - fetchOffset, lastMillis)
         : new Backlog(0, SourceReader.UNLIMITED);
+  }
+
+  /** Until what follows is fetched, the next record's time may be a stray one. */
+  private long oldestMillis(long ownMillis) {
+    long dueMillis = dueMillis(ownMillis);
+    return lacksVotes() && !isCaughtUp() && lastMillis != Backlog.UNKNOWN
+        ? Math.min(dueMillis, lastMillis)
+        : dueMillis;
+  }
+
+  /**
+   * Returns when the next record is due. That is its own time, unless most of what follows is
+   * earlier: one producer's fast clock must not hold back a whole partition. A few late records
+   * have no majority, so they do not pull others ahead either.
+   */
+  private long dueMillis(long ownMillis) {
+    long[] records = new long[MOST_VOTES];
+    int recordCount = cursor == null ? 0 : cursor.peekTimes(records);
+    long[] firsts = new long[MOST_VOTES];
+    int batchCount = 0;
+    for (var each = batches.iterator(); each.hasNext() && batchCount < MOST_VOTES; ) {
+      firsts[batchCount++] = firstMillis(each.next());
+    }
+    int padding = Math.min(batchCount, MOST_VOTES - recordCount);
+    System.arraycopy(firsts, 0, records, recordCount, padding);
+    return Math.min(
+        ownMillis, Math.min(vote(records, recordCount + padding), vote(firsts, batchCount)));
+  }
+
+  /** Returns the median. A lone time counts only if it continues from the last one delivered. */
+  private long vote(long[] times, int count) {
+    if (count < LEAST_VOTES) {
+      return count == 1 && lastMillis != Backlog.UNKNOWN && times[0] >= lastMillis
+          ? times[0]
+          : SourceReader.UNLIMITED;
+    }
+    Arrays.sort(times, 0, count);
+    return times[count / 2];
+  }
+
+  private boolean lacksVotes() {
+    return batches.size() < LEAST_VOTES;
   }
 
   /**
@@ -167,7 +222,8 @@ final class PartitionBuffer {
   }
 
   private boolean isDue(RecordCursor record, long horizonMillis) {
-    return record.offset < limit && record.timeMillis <= horizonMillis;
+    return record.offset < limit
+        && (record.timeMillis <= horizonMillis || dueMillis(record.timeMillis) <= horizonMillis);
   }
 
   /** Returns whether the batch has another record. */

@@ -77,6 +77,24 @@ final class RecordCursor {
     return true;
   }
 
+  /** Fills the array with the times of the records that follow, and returns how many there are. */
+  int peekTimes(long[] times) {
+    int start = at;
+    int count = 0;
+    try {
+      for (; count < Math.min(remaining, times.length); count++) {
+        int recordEnd = endOf(varint(), end);
+        at++;
+        times[count] = appendTime ? baseMillis : baseMillis + varint();
+        at = recordEnd;
+      }
+    } catch (UnreadableLog malformed) {
+      // It is reported when the cursor gets there.
+    }
+    at = start;
+    return count;
+  }
+
   byte[] copyOfValue() {
     return Arrays.copyOfRange(bytes, valueStart, valueStart + Math.max(0, valueLength));
   }

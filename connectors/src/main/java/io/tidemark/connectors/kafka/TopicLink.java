@@ -3,8 +3,11 @@ package io.tidemark.connectors.kafka;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.ClientResponse;
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Connections to a topic's brokers, and the latest word on who leads its partitions. */
 final class TopicLink implements AutoCloseable {
+  static final String OUTDATED = "a broker names older leaders than before";
+
   private static final long REFRESH_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
 
   /**
@@ -24,9 +29,14 @@ final class TopicLink implements AutoCloseable {
    *
    * @param leaders by partition; one that has no leader is absent
    * @param leaderEpochs by partition; each rises when its leader changes
+   * @param replicas the live brokers that hold a partition, and so could come to lead it
    */
   record Layout(
-      Uuid id, int partitions, Map<Integer, Node> leaders, Map<Integer, Integer> leaderEpochs) {
+      Uuid id,
+      int partitions,
+      Map<Integer, Node> leaders,
+      Map<Integer, Integer> leaderEpochs,
+      Set<Node> replicas) {
     String identity() {
       return id.toString();
     }
@@ -115,10 +125,7 @@ final class TopicLink implements AutoCloseable {
     if (brokers.ready(contact)) {
       asking = true;
       refreshWanted = false;
-      brokers.send(
-          contact,
-          new MetadataRequest.Builder(List.of(topic()), /* allowAutoTopicCreation= */ false),
-          response -> onAnswer(contact, response));
+      brokers.send(contact, question(), response -> onAnswer(contact, response));
     } else if (brokers.failed(contact)) {
       tryNextContact(brokers.trouble(contact));
     }
@@ -127,37 +134,52 @@ final class TopicLink implements AutoCloseable {
   private void onAnswer(Node contact, ClientResponse response) {
     asking = false;
     nextRefreshNanos = clock.nanos() + REFRESH_PAUSE_NANOS;
+    problem = learn(contact, response);
+    if (problem != null) {
+      tryNextContact(problem);
+    }
+  }
+
+  MetadataRequest.Builder question() {
+    return new MetadataRequest.Builder(List.of(topic()), /* allowAutoTopicCreation= */ false);
+  }
+
+  /**
+   * Takes the layout from a broker's answer to the {@link #question}, unless it is older than the
+   * one that is known. Returns what is wrong with the answer, or null.
+   */
+  @Nullable String learn(Node contact, ClientResponse response) {
     if (!(response.responseBody() instanceof MetadataResponse metadata)
         || metadata.topicMetadata().isEmpty()) {
-      tryNextContact(brokers.trouble(contact));
-      return;
+      return brokers.trouble(contact);
     }
-    contacts = Stream.concat(source.seeds().stream(), metadata.brokers().stream()).toList();
     MetadataResponse.TopicMetadata topic = metadata.topicMetadata().iterator().next();
+    contacts = Stream.concat(source.seeds().stream(), metadata.brokers().stream()).toList();
     if (topic.error() == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
-      tryNextContact("topic \"" + topic() + "\" does not exist");
+      return "topic \"" + topic() + "\" does not exist";
     } else if (topic.error() != Errors.NONE) {
-      tryNextContact("topic \"" + topic() + "\": " + topic.error().message());
+      return "topic \"" + topic() + "\": " + topic.error().message();
     } else if (topic.topicId().equals(Uuid.ZERO_UUID)) {
-      tryNextContact("the brokers have no topic ids; Kafka 3.1 or later is needed");
-    } else {
-      Map<Integer, Node> leaders = new TreeMap<>();
-      Map<Integer, Integer> epochs = new TreeMap<>();
-      for (MetadataResponse.PartitionMetadata partition : topic.partitionMetadata()) {
-        partition
-            .leaderId
-            .map(metadata.brokersById()::get)
-            .ifPresent(leader -> leaders.put(partition.partition(), leader));
-        partition.leaderEpoch.ifPresent(epoch -> epochs.put(partition.partition(), epoch));
-      }
-      Layout told = new Layout(topic.topicId(), topic.partitionMetadata().size(), leaders, epochs);
-      if (layout != null && told.isOlderThan(layout)) {
-        tryNextContact("a broker names older leaders of topic \"" + topic() + "\" than before");
-      } else {
-        layout = told;
-        problem = null;
-      }
+      return "the brokers have no topic ids; Kafka 3.1 or later is needed";
     }
+    Layout told = layoutOf(topic, metadata.brokersById());
+    if (layout != null && told.isOlderThan(layout)) {
+      return OUTDATED;
+    }
+    layout = told;
+    return null;
+  }
+
+  private static Layout layoutOf(MetadataResponse.TopicMetadata topic, Map<Integer, Node> live) {
+    Map<Integer, Node> leaders = new TreeMap<>();
+    Map<Integer, Integer> epochs = new TreeMap<>();
+    Set<Node> replicas = new LinkedHashSet<>();
+    for (MetadataResponse.PartitionMetadata partition : topic.partitionMetadata()) {
+      partition.leaderId.map(live::get).ifPresent(node -> leaders.put(partition.partition(), node));
+      partition.leaderEpoch.ifPresent(epoch -> epochs.put(partition.partition(), epoch));
+      partition.replicaIds.stream().map(live::get).filter(Objects::nonNull).forEach(replicas::add);
+    }
+    return new Layout(topic.topicId(), topic.partitionMetadata().size(), leaders, epochs, replicas);
   }
 
   private void tryNextContact(String reason) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,6 @@ class LayoutTest {
   }
 
   private static Layout layout(Uuid id, Map<Integer, Integer> leaderEpochs) {
-    return new Layout(id, leaderEpochs.size(), Map.of(), leaderEpochs);
+    return new Layout(id, leaderEpochs.size(), Map.of(), leaderEpochs, Set.of());
   }
 }

@@ -10,6 +10,7 @@ import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.LogRecord;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Upserts;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.ToCoordinator;
@@ -31,6 +32,12 @@ final class EpochPlanner {
   /** How long a source whose backlog is unknown holds back those that it meets in a view. */
   private static final Duration UNKNOWN_BACKLOG_WAIT = Duration.ofSeconds(3);
 
+  /** What the first read of a compacted topic may take beyond the time for which deletes stay. */
+  private static final long FIRST_READ_MILLIS = 60_000;
+
+  /** A source that was complete this soon before its reading began had no backlog. */
+  private static final long LEVEL_MILLIS = 2000;
+
   private final Clock clock;
   private final ClusterState state;
   private final Workers workers;
@@ -44,6 +51,10 @@ final class EpochPlanner {
   private final SortedMap<RelationId, SourceProgress> sources = new TreeMap<>();
 
   private final Map<RelationId, Long> unknownSinceNanos = new HashMap<>();
+
+  /** For each source, the last epoch of this generation whose plan let readers read it. */
+  private final Map<RelationId, Long> lastRead = new HashMap<>();
+
   private long catalogVersion = -1;
 
   /** A plan, with what the leader needs to commit it. */
@@ -95,6 +106,9 @@ final class EpochPlanner {
         sources.keySet().stream()
             .map(id -> feed(catalog, id, horizons.getOrDefault(id, SourceReader.UNLIMITED)))
             .toList();
+    feeds.stream()
+        .filter(EpochPlan.Feed::reading)
+        .forEach(feed -> lastRead.put(feed.source(), stamp.epoch()));
     return new Planned(
         new EpochPlan(
             stamp,
@@ -129,7 +143,22 @@ final class EpochPlanner {
     }
     boolean reading = isReadable(catalog, source) && (live || !builders.isEmpty());
     return new EpochPlan.Feed(
-        source, progress.identity(), starts, marks, reading, horizonMillis, replays);
+        source,
+        progress.identity(),
+        starts,
+        marks,
+        reading,
+        horizonMillis,
+        Upserts.feed(catalog.get(source)) ? deletesSinceMillis(progress) : SourceReader.UNLIMITED,
+        replays);
+  }
+
+  /** A delete matters only if the tables have its key, so none does from before the first read. */
+  private static long deletesSinceMillis(SourceProgress progress) {
+    boolean firstRead = progress.completeMillis() < progress.beganMillis() - LEVEL_MILLIS;
+    return firstRead
+        ? progress.beganMillis() + FIRST_READ_MILLIS
+        : Math.max(progress.completeMillis(), progress.beganMillis());
   }
 
   private boolean isReadable(Catalog catalog, RelationId source) {
@@ -145,7 +174,12 @@ final class EpochPlanner {
         sources.put(
             source,
             new SourceProgress(
-                found.identity(), found.starts(), found.starts(), new int[0], Backlog.UNKNOWN));
+                found.identity(),
+                found.starts(),
+                found.starts(),
+                new int[0],
+                Backlog.UNKNOWN,
+                clock.wallMillis()));
       }
       return;
     }
@@ -164,7 +198,13 @@ final class EpochPlanner {
             origins,
             Offsets.extend(latest.offsets(), origins),
             latest.marks(),
-            latest.completeMillis()));
+            latest.completeMillis(),
+            isUnread(source, latest) ? clock.wallMillis() : known.beganMillis()));
+  }
+
+  private boolean isUnread(RelationId source, SourceProgress progress) {
+    return lastRead.getOrDefault(source, 0L) <= state.history().latest().epoch()
+        && Arrays.equals(progress.offsets(), progress.origins());
   }
 
   private long oldestUnreadMillis(long generation, RelationId source, SourceProgress progress) {

@@ -48,15 +48,16 @@ final class EpochSummary {
         .forEach(load -> builds.put(load.view(), new BuildProgress(load.to(), new TreeMap<>())));
     for (EpochPlan.Feed feed : planned.plan().feeds()) {
       long[] offsets = offsets(feed, null);
-      long[] origins = requireNonNull(planned.sources().get(feed.source())).origins();
+      SourceProgress known = requireNonNull(planned.sources().get(feed.source()));
       sources.put(
           feed.source(),
           new SourceProgress(
               feed.identity(),
-              origins,
+              known.origins(),
               offsets,
               marks(feed),
-              completeMillis(feed, offsets, watch)));
+              completeMillis(feed, offsets, watch),
+              known.beganMillis()));
       for (EpochPlan.Replay replay : feed.replays()) {
         requireNonNull(builds.get(replay.view()))
             .offsets()

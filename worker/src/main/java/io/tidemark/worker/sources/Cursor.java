@@ -18,6 +18,7 @@ final class Cursor implements AutoCloseable {
   private final SortedMap<Integer, Integer> marks = new TreeMap<>();
   private String identity = "";
   private BitSet columns = new BitSet();
+  private long deletesSinceMillis = SourceReader.UNLIMITED;
   private @Nullable SourceReader reader;
 
   Cursor(Connectors connectors, Relation.Source source) {
@@ -89,8 +90,17 @@ final class Cursor implements AutoCloseable {
     return new TreeMap<>(marks);
   }
 
+  /** See {@link SourceReader#needsDeletesSince}. */
+  void needsDeletesSince(long wallMillis) {
+    deletesSinceMillis = wallMillis;
+  }
+
   int poll(int maxEvents, long horizonMillis, SourceReader.Sink sink) {
-    return positions.isEmpty() ? 0 : reader().poll(maxEvents, horizonMillis, sink);
+    if (positions.isEmpty()) {
+      return 0;
+    }
+    reader().needsDeletesSince(deletesSinceMillis);
+    return reader().poll(maxEvents, horizonMillis, sink);
   }
 
   void aimAt(long nanos) {

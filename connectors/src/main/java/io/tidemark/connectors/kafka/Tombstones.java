@@ -1,0 +1,112 @@
+package io.tidemark.connectors.kafka;
+
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.runtime.Clock;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+
+/**
+ * Judges whether a gap in a compacted log may once have held a delete that the reader needs. Kafka
+ * keeps a tombstone for at least {@code delete.retention.ms} after it was written, so only a reader
+ * that trails by more than that can miss one.
+ */
+final class Tombstones {
+  /** A reader that was at the log's end this recently keeps up, however short the retention. */
+  private static final long KEEPING_UP_MILLIS = 2000;
+
+  private static final long SETTING_LASTS_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** Assumed if the login may not describe the topic's settings. */
+  private static final long HIDDEN_RETENTION_MILLIS = 60_000;
+
+  private final TopicLink link;
+  private final Clock clock;
+  private long neededSinceMillis = SourceReader.UNLIMITED;
+  private long retentionMillis;
+  private boolean hidden;
+  private long outdatedNanos;
+  private boolean asking;
+
+  Tombstones(TopicLink link, Clock clock) {
+    this.link = link;
+    this.clock = clock;
+    outdatedNanos = clock.nanos();
+  }
+
+  /** See {@link SourceReader#needsDeletesSince}. */
+  void neededSince(long wallMillis) {
+    neededSinceMillis = wallMillis;
+  }
+
+  /**
+   * Returns whether the batches may be read. If not, the topic's setting is being asked for, and
+   * they have to be fetched again.
+   */
+  boolean allow(Node leader, PartitionBuffer partition, FetchedBatches fetched)
+      throws UnreadableLog {
+    long trailingMillis =
+        clock.wallMillis()
+            - Math.max(neededSinceMillis, partition.caughtUpMillis() + KEEPING_UP_MILLIS);
+    if (trailingMillis < 0 || !fetched.hasGapFrom(partition.fetchOffset())) {
+      return true;
+    }
+    if (clock.nanos() - outdatedNanos >= 0) {
+      ask(leader);
+      return false;
+    }
+    if (trailingMillis < retentionMillis) {
+      return true;
+    }
+    throw new UnreadableLog(
+        "compaction has removed records after offset %d, and may have removed deletes: reading trails by more than %s"
+            .formatted(
+                partition.fetchOffset(),
+                hidden
+                    ? "a minute, and the login lacks the right DESCRIBE_CONFIGS to see delete.retention.ms"
+                    : "the topic's delete.retention.ms of " + retentionMillis));
+  }
+
+  private void ask(Node broker) {
+    if (asking || !link.brokers().ready(broker)) {
+      return;
+    }
+    asking = true;
+    DescribeConfigsResource topic =
+        new DescribeConfigsResource()
+            .setResourceType(ConfigResource.Type.TOPIC.id())
+            .setResourceName(link.topic())
+            .setConfigurationKeys(List.of(TopicConfig.DELETE_RETENTION_MS_CONFIG));
+    link.brokers()
+        .send(
+            broker,
+            new DescribeConfigsRequest.Builder(
+                new DescribeConfigsRequestData().setResources(List.of(topic))),
+            this::onAnswer);
+  }
+
+  private void onAnswer(ClientResponse response) {
+    asking = false;
+    if (response.responseBody() instanceof DescribeConfigsResponse answer) {
+      for (var result : answer.data().results()) {
+        if (!(Errors.forCode(result.errorCode()).exception() instanceof RetriableException)) {
+          hidden = result.configs().isEmpty();
+          retentionMillis =
+              hidden
+                  ? HIDDEN_RETENTION_MILLIS
+                  : Long.parseLong(result.configs().getFirst().value());
+          outdatedNanos = clock.nanos() + SETTING_LASTS_NANOS;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.tidemark.systemtests.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.systemtests.recovery.Rows;
+import io.tidemark.testkit.KafkaBroker;
+import io.tidemark.testkit.LocalCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** A broker and a cluster, with a client of each. */
+final class KafkaCluster implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  final KafkaBroker kafka;
+  final Admin admin;
+  final KafkaProducer<String, String> producer;
+  final LocalCluster cluster;
+  private Connection sql;
+
+  KafkaCluster(KafkaBroker kafka, Path dir, LocalCluster.Options options) throws SQLException {
+    this.kafka = kafka;
+    admin = kafka.admin();
+    producer = producer(Map.of());
+    cluster = LocalCluster.start(dir, options);
+    sql = cluster.connect(0);
+  }
+
+  KafkaProducer<String, String> producer(Map<String, Object> settings) {
+    Map<String, Object> all = new HashMap<>(settings);
+    all.putIfAbsent("bootstrap.servers", kafka.address());
+    return new KafkaProducer<>(all, new StringSerializer(), new StringSerializer());
+  }
+
+  /** Creates a source over the topic of its name. */
+  void createSource(String name, String columns, String brokers, String more) throws SQLException {
+    run(
+        "CREATE SOURCE %s (%s) WITH (connector = 'kafka', brokers = '%s', topic = '%s', format = 'json'%s)"
+            .formatted(name, columns, brokers, name, more));
+  }
+
+  void run(String statement) throws SQLException {
+    try (Statement single = sql.createStatement()) {
+      single.execute(statement);
+    }
+  }
+
+  /** Returns the sorted rows with commas between them, or the error's code. */
+  String query(String query) {
+    try {
+      return String.join(",", Rows.of(sql, query));
+    } catch (SQLException e) {
+      return "error " + e.getSQLState();
+    }
+  }
+
+  String source(String columns, String name) {
+    return query("SELECT %s FROM tidemark.sources WHERE name = '%s'".formatted(columns, name));
+  }
+
+  void await(String query, String expected) throws Exception {
+    await(() -> query(query), expected);
+  }
+
+  static <T> void await(Callable<T> value, T expected) throws Exception {
+    long start = System.nanoTime();
+    T last = value.call();
+    while (!expected.equals(last) && System.nanoTime() - start < PATIENCE.toNanos()) {
+      Thread.sleep(50);
+      last = value.call();
+    }
+    assertThat(last).isEqualTo(expected);
+  }
+
+  void restart() throws SQLException {
+    sql.close();
+    cluster.restart();
+    sql = cluster.connect(0);
+  }
+
+  @Override
+  public void close() throws SQLException {
+    sql.close();
+    cluster.close();
+    producer.close(Duration.ZERO);
+    admin.close(Duration.ZERO);
+    kafka.close();
+  }
+}

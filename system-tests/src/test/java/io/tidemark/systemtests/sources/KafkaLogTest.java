@@ -1,0 +1,261 @@
+package io.tidemark.systemtests.sources;
+
+import static io.tidemark.systemtests.sources.KafkaCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.testkit.Commands;
+import io.tidemark.testkit.FreePorts;
+import io.tidemark.testkit.KafkaBroker;
+import io.tidemark.testkit.LocalCluster;
+import io.tidemark.testkit.TcpProxy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Logs that are compacted, change their leader, or hold stray times. */
+@Timeout(120)
+class KafkaLogTest {
+  @TempDir static Path dir;
+  private static KafkaCluster site;
+  private static TcpProxy controllerLink;
+  private static KafkaBroker second;
+
+  @BeforeAll
+  static void start() throws Exception {
+    int port = FreePorts.range(2);
+    var first =
+        KafkaBroker.start(
+            new KafkaBroker.Options(dir.resolve("1"), port, port + 1, 512, null, Map.of()));
+    controllerLink = new TcpProxy(port + 1);
+    second =
+        first.startSecond(
+            dir.resolve("2"), Map.of("controller.quorum.voters", "1@" + controllerLink.address()));
+    site = new KafkaCluster(first, dir.resolve("cluster"), LocalCluster.Options.SMALL);
+    await(() -> site.admin.describeCluster().nodes().get().size(), 2);
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    second.close();
+    site.close();
+    controllerLink.close();
+  }
+
+  @Test
+  void aDeleteThatIsCompactedAwayInAPauseStopsTheSource() throws Exception {
+    readTwoKeys("paused", 100);
+    site.run("ALTER SOURCE paused PAUSE");
+    await(() -> site.source("state", "paused"), "paused");
+    Thread.sleep(1000);
+    put("paused", "a", null);
+    compactUntilGone("paused", "a");
+    site.run("ALTER SOURCE paused RESUME");
+    await(() -> site.source("state", "paused"), "stopped");
+    assertThat(site.source("error", "paused")).contains("partition 0", "delete.retention.ms");
+  }
+
+  @Test
+  void aDeleteThatIsCompactedAwayInAnOutageStopsTheSource() throws Exception {
+    readTwoKeys("outage", 100);
+    site.cluster.killAll();
+    put("outage", "a", null);
+    compactUntilGone("outage", "a");
+    site.restart();
+    await(() -> site.source("state", "outage"), "stopped");
+    assertThat(site.source("error", "outage")).contains("delete.retention.ms");
+  }
+
+  @Test
+  void compactionInAPauseIsHarmlessWhileDeletesAreKept() throws Exception {
+    readTwoKeys("kept", 3_600_000);
+    site.run("ALTER SOURCE kept PAUSE");
+    Thread.sleep(1000);
+    put("kept", "b", 3);
+    put("kept", "b", null);
+    await(
+        () -> {
+          put("kept", "filler", 0);
+          return keys("kept").stream().filter("b"::equals).count();
+        },
+        1L);
+    site.run("ALTER SOURCE kept RESUME");
+    site.await("SELECT k FROM kept_rows", "a,filler");
+  }
+
+  @Test
+  void aCompactedTopicIsReadForTheFirstTimeAndFollowed() throws Exception {
+    createCompacted("first", 0, List.of(1));
+    site.createSource(
+        "first", "k TEXT PRIMARY KEY, n INT", site.kafka.address(), ", envelope = 'upsert'");
+    put("first", "a", 1);
+    put("first", "b", 2);
+    put("first", "a", null);
+    compactUntilGone("first", "a");
+    Thread.sleep(2500);
+    site.run("CREATE MATERIALIZED VIEW first_rows AS SELECT k, n FROM first");
+    assertThat(site.query("SELECT k FROM first_rows")).isEqualTo("b,filler");
+
+    put("first", "b", null);
+    compactUntilGone("first", "b");
+    put("first", "c", 3);
+    site.await("SELECT k FROM first_rows", "c,filler");
+    assertThat(site.source("state", "first")).isEqualTo("running");
+  }
+
+  @Test
+  void aDeposedLeaderProvesNoFreshness() throws Exception {
+    create(new NewTopic("deposed", Map.of(0, List.of(2, 1))));
+    site.createSource("deposed", "n INT", second.address(), "");
+    site.run("CREATE MATERIALIZED VIEW deposed_total AS SELECT sum(n) AS n FROM deposed");
+    put("deposed", "", 1);
+    site.await("SELECT n FROM deposed_total", "1");
+
+    controllerLink.cut(true);
+    try (var producer = site.producer(Map.of())) {
+      await(() -> leaderOf("deposed"), 1);
+      producer.send(new ProducerRecord<>("deposed", "{\"n\": 10}")).get();
+      Thread.sleep(2100);
+      site.run("SET max_staleness = '2s'");
+      String answer;
+      do {
+        answer = site.query("SELECT n FROM deposed_total");
+        assertThat(answer).isIn("11", "error 57P03");
+      } while (!answer.equals("11"));
+    } finally {
+      site.run("RESET max_staleness");
+      controllerLink.cut(false);
+      await(() -> site.admin.describeCluster().nodes().get().size(), 2);
+    }
+  }
+
+  @Test
+  void lagIsUnknownWhileABrokerIsSilent() throws Exception {
+    create(new NewTopic("silent", Map.of(0, List.of(1), 1, List.of(2))));
+    site.createSource("silent", "n INT", site.kafka.address(), "");
+    await(() -> site.source("state, lag_events", "silent"), "running|0");
+    Commands.run("sh", "-c", "kill -s STOP " + second.pid()).checkedOutput();
+    try {
+      await(() -> site.source("state, lag_events", "silent"), "unreachable|null");
+    } finally {
+      Commands.run("sh", "-c", "kill -s CONT " + second.pid()).checkedOutput();
+    }
+    await(() -> site.source("state, lag_events", "silent"), "running|0");
+  }
+
+  @Test
+  void oneRecordStampedAheadDoesNotHoldItsPartitionBack() throws Exception {
+    for (String name : List.of("steady", "stray")) {
+      create(new NewTopic(name, Map.of(0, List.of(1))));
+    }
+    int seconds = 1800;
+    long start = System.currentTimeMillis() - 7_200_000;
+    for (int n = 0; n <= seconds; n++) {
+      long time = start + 1000L * n;
+      String event = "{\"n\": " + n + "}";
+      var _ = site.producer.send(new ProducerRecord<>("steady", 0, time, "", event));
+      var _ =
+          site.producer.send(
+              new ProducerRecord<>("stray", 0, n == 20 ? time + 1_800_000 : time, "", event));
+    }
+    site.producer.flush();
+    for (String name : List.of("steady", "stray")) {
+      site.createSource(name, "n INT", site.kafka.address(), "");
+      site.run("ALTER SOURCE " + name + " PAUSE");
+    }
+    site.run(
+        "CREATE MATERIALIZED VIEW reached AS SELECT 'steady' AS s, max(n) AS n FROM steady"
+            + " UNION ALL SELECT 'stray', max(n) FROM stray");
+    site.run("ALTER SOURCE stray RESUME; ALTER SOURCE steady RESUME");
+    String spread = "SELECT min(coalesce(n, 0)), max(coalesce(n, 0)) FROM reached";
+    String[] ends;
+    do {
+      ends = site.query(spread).split("\\|");
+      assertThat(Integer.parseInt(ends[1]) - Integer.parseInt(ends[0])).isLessThan(seconds / 3);
+    } while (Integer.parseInt(ends[0]) < seconds);
+  }
+
+  private static void readTwoKeys(String name, int deleteRetentionMillis) throws Exception {
+    createCompacted(name, deleteRetentionMillis, List.of(1));
+    put(name, "a", 1);
+    put(name, "b", 2);
+    site.createSource(
+        name, "k TEXT PRIMARY KEY, n INT", site.kafka.address(), ", envelope = 'upsert'");
+    site.run("CREATE MATERIALIZED VIEW %s_rows AS SELECT k, n FROM %s".formatted(name, name));
+    assertThat(site.query("SELECT k FROM %s_rows".formatted(name))).isEqualTo("a,b");
+  }
+
+  private static void createCompacted(String name, int deleteRetentionMillis, List<Integer> brokers)
+      throws Exception {
+    create(
+        new NewTopic(name, Map.of(0, brokers))
+            .configs(
+                Map.of(
+                    "cleanup.policy", "compact",
+                    "segment.ms", "1",
+                    "min.cleanable.dirty.ratio", "0",
+                    "delete.retention.ms", String.valueOf(deleteRetentionMillis))));
+  }
+
+  private static void create(NewTopic topic) throws Exception {
+    site.admin.createTopics(List.of(topic)).all().get();
+  }
+
+  private static int leaderOf(String topic) throws Exception {
+    try (var consumer = consumer()) {
+      return consumer.partitionsFor(topic).getFirst().leader().id();
+    }
+  }
+
+  private static void put(String topic, String key, Integer n) throws Exception {
+    site.producer
+        .send(new ProducerRecord<>(topic, key, n == null ? null : "{\"n\": " + n + "}"))
+        .get();
+  }
+
+  private static void compactUntilGone(String topic, String key) throws Exception {
+    await(
+        () -> {
+          put(topic, "filler", 0);
+          return keys(topic).contains(key);
+        },
+        false);
+  }
+
+  private static List<String> keys(String topic) {
+    TopicPartition partition = new TopicPartition(topic, 0);
+    List<String> keys = new ArrayList<>();
+    try (var consumer = consumer()) {
+      consumer.assign(List.of(partition));
+      long end = consumer.endOffsets(List.of(partition)).get(partition);
+      while (consumer.position(partition) < end) {
+        consumer.poll(Duration.ofMillis(100)).forEach(record -> keys.add(record.key()));
+      }
+    }
+    return keys;
+  }
+
+  private static KafkaConsumer<String, String> consumer() {
+    return new KafkaConsumer<>(
+        Map.of(
+            "bootstrap.servers",
+            site.kafka.address(),
+            "auto.offset.reset",
+            "earliest",
+            "fetch.max.wait.ms",
+            10),
+        new StringDeserializer(),
+        new StringDeserializer());
+  }
+}
