@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.plan.SystemRelations;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.exchange.BlockReader;
 import io.tidemark.dataflow.exchange.Records;
@@ -31,6 +32,7 @@ public final class Lane implements Dataflow {
   private final int shardCount;
   private final Wiring wiring;
   private final Audience audience;
+  private final RejectionSweep rejectionSweep;
 
   /** Other threads read this without waiting, and may see an earlier task. */
   private Schedule.@Nullable Task running;
@@ -41,6 +43,7 @@ public final class Lane implements Dataflow {
     this.shardCount = shardCount;
     wiring = new Wiring(schedule, shardCount, limits);
     audience = new Audience(wiring);
+    rejectionSweep = new RejectionSweep(catalog);
   }
 
   /** Makes each part that some views could need, which fails if it is not supported. */
@@ -78,6 +81,9 @@ public final class Lane implements Dataflow {
     for (Schedule.Task task : schedule.tasksIn(stage)) {
       running = task;
       wiring.drainDirectCombiner(task);
+      if (task.view().equals(SystemRelations.REJECTED_EVENTS.id())) {
+        rejectionSweep.run((Node.Appending) task.node(), state, hasRecords(task));
+      }
       if ((task.node() instanceof Node.Grouping && unloadBlocks(task))
           || hasRecords(task)
           || task.node().runsWithoutInput(shard)

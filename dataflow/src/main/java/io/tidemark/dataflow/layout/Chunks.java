@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.layout;
 
+import java.util.Set;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.exchange.Inbox;
 import io.tidemark.dataflow.exchange.Records;
@@ -53,6 +54,43 @@ public final class Chunks implements RowReader {
     chunks.addWritten(
         at - chunks.used + LZ4.fastCompressor().compress(plain, 0, length, chunks.data, at));
     return row;
+  }
+
+  /**
+   * Removes the rows whose first column is not one of some texts. For each chunk that this changes
+   * it appends the key, and what is left of the chunk or NULL.
+   */
+  public void retain(
+      Set<String> firstColumn,
+      BytesVector keys,
+      BytesVector chunks,
+      BytesVector changedKeys,
+      BytesVector changedChunks) {
+    for (int chunk = 0; chunk < chunks.size; chunk++) {
+      inbox.clear();
+      inbox.open(List.of(expand(chunks, chunk)));
+      Records records = inbox.take(0);
+      BytesVector texts = (BytesVector) rows.read(records.keys, records.values).columns()[0];
+      int[] next = new int[records.size()];
+      int first = -1;
+      boolean changed = false;
+      for (int row = next.length - 1; row >= 0; row--) {
+        if (firstColumn.contains(texts.text(row))) {
+          next[row] = first;
+          first = row;
+        } else {
+          changed = true;
+        }
+      }
+      if (changed) {
+        changedKeys.addFrom(keys, chunk);
+        if (first < 0) {
+          changedChunks.addNull();
+        } else {
+          append(records, first, next, changedChunks);
+        }
+      }
+    }
   }
 
   @Override
