@@ -24,12 +24,31 @@ public interface SourceMonitor extends AutoCloseable {
    * @param ends the offset after each partition's last committed event
    * @param askedMillis the wall time before the ends were asked for
    */
-  record Found(String identity, long[] starts, long[] ends, long askedMillis) implements Finding {
+  record Found(String identity, long[] starts, long[] ends, long askedMillis, Cleanup cleanup) implements Finding {
+    /** Describes a log that is not compacted. */
+    public Found(String identity, long[] starts, long[] ends, long askedMillis) {
+      this(identity, starts, ends, askedMillis, Cleanup.DELETE);
+    }
+
+    public Found with(Cleanup known) {
+      return new Found(identity, starts, ends, askedMillis, known);
+    }
+
     /** Returns how many offsets lie between these and the ends. Those that are missing are 0. */
     public long eventsAfter(long[] offsets) {
       return IntStream.range(0, ends.length)
           .mapToLong(p -> Math.max(0, ends[p] - (p < offsets.length ? offsets[p] : 0)))
           .sum();
     }
+  }
+
+  /**
+   * How a log gets rid of records.
+   *
+   * @param deletes whether it removes the oldest, whatever their keys
+   * @param compacts whether it removes those whose key has a later one
+   */
+  record Cleanup(boolean deletes, boolean compacts) {
+    public static final Cleanup DELETE = new Cleanup(true, false);
   }
 }

@@ -88,9 +88,14 @@ public record Catalog(
     return builds.stream().filter(build -> build.adds().contains(id)).findFirst();
   }
 
-  /** Returns the catalog with one new relation, as {@link #adding(List, List)} does. */
+  /** Returns the catalog with one new relation, as {@link #adding(List, List, boolean)} does. */
   public Catalog adding(Relation relation) {
     return adding(List.of(relation), List.of());
+  }
+
+  /** Returns the catalog with new relations that must keep all that the old ones have counted. */
+  public Catalog adding(List<Relation> relations, List<RelationId> replaces) {
+    return adding(relations, replaces, false);
   }
 
   /**
@@ -100,7 +105,7 @@ public record Catalog(
    * @param relations may depend on earlier ones of the list, by the ids that they have in it
    * @throws SqlException if they depend on a relation that this catalog lacks
    */
-  public Catalog adding(List<Relation> relations, List<RelationId> replaces) {
+  public Catalog adding(List<Relation> relations, List<RelationId> replaces, boolean discards) {
     Map<RelationId, RelationId> ids = new LinkedHashMap<>();
     List<Relation> all = new ArrayList<>(userRelations);
     for (Relation relation : relations) {
@@ -114,7 +119,7 @@ public record Catalog(
       ids.put(relation.id(), new RelationId(nextId + ids.size()));
       all.add(relation.renumbered(id -> ids.getOrDefault(id, id)).withBuilding(true));
     }
-    Build build = new Build(List.copyOf(ids.values()), replaces);
+    Build build = new Build(List.copyOf(ids.values()), replaces, discards);
     Catalog added =
         new Catalog(
             version + 1,

@@ -14,11 +14,15 @@ import java.util.TreeSet;
 public final class CatalogChanges {
   private CatalogChanges() {}
 
-  /** Returns the changed catalog, or the same one if the statement has nothing to do. */
-  public static Catalog apply(Catalog catalog, Statement.Ddl ddl) {
+  /**
+   * Returns the changed catalog, or the same one if the statement has nothing to do.
+   *
+   * @param errors those that the views have now
+   */
+  public static Catalog apply(Catalog catalog, Statement.Ddl ddl, List<ViewError> errors) {
     return switch (ddl) {
       case Statement.Create create -> create(catalog, create);
-      case Statement.Replace replace -> replace(catalog, replace);
+      case Statement.Replace replace -> replace(catalog, replace, errors);
       case Statement.Drop drop -> drop(catalog, drop);
       case Statement.PauseSource pause -> pause(catalog, pause);
       case Statement.ReconnectSource(var source) -> reconnect(catalog, source);
@@ -49,9 +53,16 @@ public final class CatalogChanges {
         SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(relation.name()));
   }
 
-  private static Catalog replace(Catalog catalog, Statement.Replace replace) {
+  private static Catalog replace(Catalog catalog, Statement.Replace replace, List<ViewError> errors) {
     refuseIfBeingReplaced(catalog, replace.replaced());
-    List<Relation> affected = catalog.withDependents(replace.replaced().getFirst());
+    RelationId old = replace.replaced().getFirst();
+    // Only a new build revives a view that has stopped.
+    if (replace.repeats()
+        && catalog.find(old).isPresent()
+        && errors.stream().noneMatch(error -> error.lastsForGood() && replace.replaced().contains(error.view()))) {
+      return catalog;
+    }
+    List<Relation> affected = catalog.withDependents(old);
     for (Relation relation : affected) {
       if (relation.building()) {
         throw stillBuilding(relation);
@@ -64,7 +75,7 @@ public final class CatalogChanges {
     replace.versions().forEach(version -> inputs.addAll(version.dependencies()));
     replace.versions().forEach(version -> inputs.remove(version.id()));
     refuseIfBeingReplaced(catalog, inputs);
-    return catalog.adding(replace.versions(), replace.replaced());
+    return catalog.adding(replace.versions(), replace.replaced(), replace.discards());
   }
 
   /** What came to depend on such a relation would lose it at the switch. */

@@ -103,6 +103,8 @@ public sealed interface Relation {
    * A materialized view, or an index: a view of all the rows of one relation, kept in an order.
    *
    * @param indexKey that order, or empty if this is no index
+   * @param starts the offsets from which it counts each source. One that is missing counts from
+   *     where the source began.
    */
   record View(
       RelationId id,
@@ -112,8 +114,22 @@ public sealed interface Relation {
       Rel plan,
       Map<String, String> options,
       List<SortKey> indexKey,
-      boolean building)
+      boolean building,
+      Map<RelationId, List<Long>> starts)
       implements Derived {
+    /** Makes a view whose build has not started. */
+    public View(
+        RelationId id,
+        String name,
+        List<Column> columns,
+        Definition definition,
+        Rel plan,
+        Map<String, String> options,
+        List<SortKey> indexKey,
+        boolean building) {
+      this(id, name, columns, definition, plan, options, indexKey, building, Map.of());
+    }
+
     /** Makes a view that is never bound again. */
     public View(
         RelationId id,
@@ -152,12 +168,17 @@ public sealed interface Relation {
           Rels.rescanned(plan, ids),
           options,
           indexKey,
-          building);
+          building,
+          starts);
     }
 
     @Override
     public View withBuilding(boolean hidden) {
-      return new View(id, name, columns, definition, plan, options, indexKey, hidden);
+      return new View(id, name, columns, definition, plan, options, indexKey, hidden, starts);
+    }
+
+    public View startingAt(Map<RelationId, List<Long>> offsets) {
+      return new View(id, name, columns, definition, plan, options, indexKey, building, offsets);
     }
   }
 

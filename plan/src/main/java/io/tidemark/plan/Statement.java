@@ -38,8 +38,10 @@ public sealed interface Statement {
    *
    * @param versions the view first. Their ids are placeholders, by which later ones read earlier.
    * @param replaced the ids of the old versions, in the same order
+   * @param discards whether the new versions may lack events that the old ones have counted
+   * @param repeats whether the view has this definition already
    */
-  record Replace(List<Relation> versions, List<RelationId> replaced) implements Ddl {}
+  record Replace(List<Relation> versions, List<RelationId> replaced, boolean discards, boolean repeats) implements Ddl {}
 
   /** What statements call a relation. */
   enum ObjectKind {

@@ -130,6 +130,16 @@ public final class SystemRelations {
           List.of(
               new Column("name", SqlType.TEXT), new Column("is_administrator", SqlType.BOOLEAN)));
 
+  public static final Relation.Virtual VIEW_OFFSETS =
+      new Relation.Virtual(
+          new RelationId(50),
+          "tidemark.view_offsets",
+          List.of(
+              new Column("view", SqlType.TEXT),
+              new Column("source", SqlType.TEXT),
+              new Column("partition_id", SqlType.INTEGER),
+              new Column("first_offset", SqlType.BIGINT)));
+
   public static final List<Relation> ALL =
       List.of(
           REJECTIONS,
@@ -144,6 +154,7 @@ public final class SystemRelations {
           RELATIONS,
           DEPENDENCIES,
           USERS,
+          VIEW_OFFSETS,
           SkippedRows.OF_ALL_VIEWS);
 
   private SystemRelations() {}

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 public final class ViewOptions {
   public static final String HISTORY = "history";
   public static final String AVAILABLE = "available";
+  public static final String DISCARD = "discard";
   public static final String ON_ERROR = "on_error";
   public static final String SKIP = "skip";
   public static final String SHARD_BY = "shard_by";
@@ -20,13 +21,31 @@ public final class ViewOptions {
       new TreeMap<>(
           Map.of(
               HISTORY,
-              List.of("all", AVAILABLE),
+              List.of("all", AVAILABLE, DISCARD),
               ON_ERROR,
               List.of("fail", SKIP),
               SHARD_BY,
               List.of("first_column", ALL_COLUMNS)));
 
   private ViewOptions() {}
+
+  /** Returns whether a view's first build may start at whatever its sources still have. */
+  public static boolean acceptMissingHistory(Map<String, String> options) {
+    return AVAILABLE.equals(options.get(HISTORY)) || discardHistory(options);
+  }
+
+  /** Returns whether a replacement may lose events that the old versions have counted. */
+  public static boolean discardHistory(Map<String, String> options) {
+    return DISCARD.equals(options.get(HISTORY));
+  }
+
+  /** Returns the options that shape a view's rows, leaving out those that have their default. */
+  public static Map<String, String> shaping(Map<String, String> options) {
+    Map<String, String> shaping = new TreeMap<>(options);
+    shaping.remove(HISTORY);
+    shaping.remove(ON_ERROR, "fail");
+    return shaping;
+  }
 
   /**
    * Returns the options, or throws a {@link SqlException} if one is unknown or has a wrong value.

@@ -1,5 +1,9 @@
 package io.tidemark.connectors.kafka;
 
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.requests.AbstractRequest;
+import java.util.function.Function;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
@@ -155,6 +159,7 @@ final class KafkaMonitor implements SourceMonitor {
         started.unsent.add(offsets(layout, broker, ListOffsetsRequest.LATEST_TIMESTAMP, ends));
       }
     }
+    started.unsent.add(cleanup(started));
     started.unsent.forEach(question -> started.awaited.add(question.broker()));
     return started;
   }
@@ -163,6 +168,30 @@ final class KafkaMonitor implements SourceMonitor {
   private @Nullable String confirm(Node broker, ClientResponse answer) {
     String problem = link.learn(broker, answer);
     return TopicLink.OUTDATED.equals(problem) ? null : problem;
+  }
+
+  /** A topic whose settings the login may not see counts as one that is not compacted. */
+  private Question cleanup(Round asking) {
+    Node broker = asking.layout.leaders().values().iterator().next();
+    return new Question(
+        broker,
+        link.settingQuestion(TopicConfig.CLEANUP_POLICY_CONFIG),
+        response -> {
+          if (!(response.responseBody() instanceof DescribeConfigsResponse answer)) {
+            return link.brokers().trouble(broker);
+          }
+          for (var topic : answer.data().results()) {
+            if (!topic.configs().isEmpty() && asking.finding instanceof Found found) {
+              String policy = topic.configs().getFirst().value();
+              asking.finding =
+                  found.with(
+                      new Cleanup(
+                          policy.contains(TopicConfig.CLEANUP_POLICY_DELETE),
+                          policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)));
+            }
+          }
+          return null;
+        });
   }
 
   private Question offsets(Layout layout, Node leader, long which, long[] answers) {

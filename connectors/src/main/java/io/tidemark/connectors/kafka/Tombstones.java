@@ -81,16 +81,7 @@ final class Tombstones {
       return;
     }
     asking = true;
-    DescribeConfigsResource topic =
-        new DescribeConfigsResource()
-            .setResourceType(ConfigResource.Type.TOPIC.id())
-            .setResourceName(link.topic())
-            .setConfigurationKeys(List.of(TopicConfig.DELETE_RETENTION_MS_CONFIG));
-    link.brokers()
-        .send(
-            broker,
-            new DescribeConfigsRequest.Builder(
-                new DescribeConfigsRequestData().setResources(List.of(topic))),
+    link.brokers().send(broker, link.settingQuestion(TopicConfig.DELETE_RETENTION_MS_CONFIG),
             this::onAnswer);
   }
 

@@ -1,5 +1,12 @@
 package io.tidemark.connectors.kafka;
 
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.config.ConfigResource;
+import java.util.Objects;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
@@ -72,6 +79,17 @@ final class TopicLink implements AutoCloseable {
 
   String topic() {
     return source.topic();
+  }
+
+  /** Returns the request for one of the topic's settings. */
+  DescribeConfigsRequest.Builder settingQuestion(String name) {
+    DescribeConfigsResource topic =
+        new DescribeConfigsResource()
+            .setResourceType(ConfigResource.Type.TOPIC.id())
+            .setResourceName(topic())
+            .setConfigurationKeys(List.of(name));
+    return new DescribeConfigsRequest.Builder(
+        new DescribeConfigsRequestData().setResources(List.of(topic)));
   }
 
   Brokers brokers() {

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
@@ -10,7 +11,6 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewError;
-import io.tidemark.plan.ViewOptions;
 import io.tidemark.protocol.BuildProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
@@ -47,6 +47,9 @@ final class Builds {
   private final SortedMap<RelationId, Course> started = new TreeMap<>();
   private final Set<RelationId> finished = new HashSet<>();
 
+  /** When each build was first seen, by the wall clock. */
+  private final Map<RelationId, Long> askedMillis = new HashMap<>();
+
   /** One view's way through history. */
   private static final class Course {
     final SortedMap<RelationId, long[]> starts = new TreeMap<>();
@@ -72,6 +75,7 @@ final class Builds {
     int shards = state.placement().shards().size();
     List<Relation.View> building = catalog.views().filter(Relation.View::building).toList();
     started.keySet().retainAll(building.stream().map(Relation::id).toList());
+    askedMillis.keySet().retainAll(catalog.builds().stream().map(Build::id).toList());
     List<EpochPlan.Load> loads = new ArrayList<>();
     for (Relation.View view : building) {
       Course course = started.computeIfAbsent(view.id(), _ -> start(catalog, view, sources));
@@ -179,38 +183,46 @@ final class Builds {
       course.starts.putAll(resumed.offsets());
       return course;
     }
-    List<RelationId> inputs = sourcesOf(catalog, view);
-    if (finished.contains(view.id())
-        || inputs.stream()
-            .anyMatch(id ->
-                watch.found(id) == null ? !watch.isUnreachable(id) : !sources.containsKey(id))) {
+    Build build = catalog.buildOf(view.id()).orElseThrow();
+    if (!Collections.disjoint(build.adds(), finished) || !knowsLogs(catalog, build, sources)) {
       return null;
     }
-    for (RelationId source : inputs) {
-      SourceMonitor.Found found = watch.found(source);
-      SourceProgress progress = sources.get(source);
-      if (found == null || progress == null) {
-        continue;
-      }
-      boolean replayed = isReplayed(catalog, source);
-      if (!replayed && hasPublishedReader(catalog, source)) {
-        continue;
-      }
-      long[] needed = replayed ? progress.origins() : progress.offsets();
-      List<Integer> gone = Offsets.behind(needed, found.starts());
-      if (gone.isEmpty()) {
-        continue;
-      }
-      if (!ViewOptions.AVAILABLE.equals(view.options().get(ViewOptions.HISTORY))) {
-        fail(
-            view.id(),
-            "the history of source %s is gone from partitions %s; create the view WITH (history = 'available') to use what is left"
-                .formatted(catalog.get(source).name(), gone));
-        return null;
-      }
-      course.starts.put(source, Offsets.later(needed, found.starts()));
+    BuildStarts starts = new BuildStarts(catalog, build, sources, watch::found);
+    String refusal = starts.refusal();
+    if (refusal != null) {
+      fail(view.id(), refusal);
+      return null;
+    }
+    course.starts.putAll(starts.of(view));
+    SortedMap<RelationId, List<Long>> recorded = starts.toRecord(view);
+    if (!recorded.isEmpty()) {
+      log.accept(new LogRecord.StartBuild(view.id(), recorded));
     }
     return course;
+  }
+
+  /**
+   * Returns whether each source of a build has said what it holds since the build was asked for, or
+   * has had the time to. An earlier answer may name history that is gone.
+   */
+  private boolean knowsLogs(
+      Catalog catalog, Build build, SortedMap<RelationId, SourceProgress> sources) {
+    long sinceMillis = askedMillis.merge(build.id(), clock.wallMillis(), Math::min);
+    return BuildStarts.viewsOf(catalog, build).stream()
+        .flatMap(view -> sourcesOf(catalog, view).stream())
+        .allMatch(source ->
+            watch.finding(source) instanceof SourceMonitor.Found found
+                ? sources.containsKey(source) && found.askedMillis() >= sinceMillis
+                : watch.isUnreachable(source) && !mustAnswer(catalog, build, source, sources));
+  }
+
+  /** A replacement cannot tell what it would lose of a source that does not say what it holds. */
+  private boolean mustAnswer(
+      Catalog catalog, Build build, RelationId source, Map<RelationId, SourceProgress> sources) {
+    return !build.replaces().isEmpty()
+        && sources.containsKey(source)
+        && isReplayed(catalog, source)
+        && state.whyStopped(source) == null;
   }
 
   /** The first view on a source takes in what the log already holds before anyone can query it. */
@@ -266,7 +278,7 @@ final class Builds {
   }
 
   /** New views load an upsert source's stored rows, as they do a table's. */
-  private static boolean isReplayed(Catalog catalog, RelationId input) {
+  static boolean isReplayed(Catalog catalog, RelationId input) {
     return catalog.get(input) instanceof Relation.Source source && !Upserts.feed(source);
   }
 

@@ -319,8 +319,8 @@ public final class EpochDriver {
     if (reading.view() != null) {
       builds.fail(
           reading.view(),
-          "the history of source %s cannot be read: %s"
-              .formatted(catalog.get(reading.source()).name(), failure));
+          "the history of source %s cannot be read for \"%s\": %s"
+              .formatted(catalog.get(reading.source()).name(), catalog.get(reading.view()).name(), failure));
     } else if (state.whyStopped(reading.source()) == null) {
       commits.append(new LogRecord.StopSource(reading.source(), failure));
     }

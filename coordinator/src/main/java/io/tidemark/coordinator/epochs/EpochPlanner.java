@@ -88,7 +88,7 @@ final class EpochPlanner {
     catalogVersion = catalog.version();
     watch.follow(catalog);
     sources.keySet().removeIf(source -> catalog.find(source).isEmpty());
-    SourceWatch.sourcesOf(catalog).forEach(source -> discover(source.id()));
+    SourceWatch.sourcesOf(catalog).forEach(this::discover);
 
     SortedMap<RelationId, Long> oldest = new TreeMap<>();
     sources.forEach((id, progress) -> {
@@ -136,9 +136,9 @@ final class EpochPlanner {
     long[] starts = progress.offsets();
     int[] marks = progress.marks();
     List<long[]> builders = builds.startsOf(catalog, source);
-    if (!live && builders.size() == 1) {
-      // Nothing depends on the events before the only view's start, which may be gone.
-      starts = Offsets.later(starts, builders.getFirst());
+    if (!live && !builders.isEmpty()) {
+      // Nothing depends on the events before the earliest view's start, which may be gone.
+      starts = Offsets.later(starts, builders.stream().reduce(Offsets::earlier).orElseThrow());
       marks = Arrays.equals(starts, progress.offsets()) ? marks : new int[0];
     }
     boolean reading = isReadable(catalog, source) && (live || !builders.isEmpty());
@@ -165,21 +165,18 @@ final class EpochPlanner {
     return !((Relation.Source) catalog.get(source)).paused() && state.whyStopped(source) == null;
   }
 
-  private void discover(RelationId source) {
+  private void discover(Relation.Source relation) {
+    RelationId source = relation.id();
     SourceProgress committed = state.history().latest().sources().get(source);
     SourceProgress known = sources.getOrDefault(source, committed);
     SourceMonitor.Found found = watch.found(source);
     if (known == null) {
       if (found != null) {
+        long[] origins = BuildStarts.originsOf(relation, found);
         sources.put(
             source,
             new SourceProgress(
-                found.identity(),
-                found.starts(),
-                found.starts(),
-                new int[0],
-                Backlog.UNKNOWN,
-                clock.wallMillis()));
+found.identity(), origins, origins, new int[0], Backlog.UNKNOWN, clock.wallMillis()));
       }
       return;
     }

@@ -27,6 +27,13 @@ final class Offsets {
         .toArray();
   }
 
+  /** Returns the earlier offset of each partition that both have. */
+  static long[] earlier(long[] offsets, long[] others) {
+    return IntStream.range(0, Math.min(offsets.length, others.length))
+        .mapToLong(p -> Math.min(offsets[p], others[p]))
+        .toArray();
+  }
+
   /** Returns the partitions in which the offsets lie before the others. */
   static List<Integer> behind(long[] offsets, long[] others) {
     return IntStream.range(0, Math.min(offsets.length, others.length))

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.plan.Relation;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Build;
@@ -156,6 +157,7 @@ public final class ClusterState {
           replies.add(settle(gateway, id, outcome));
         }
       }
+      case LogRecord.StartBuild start -> startBuild(start);
       case LogRecord.FinishBuild finish -> finishBuild(finish, replies);
       case LogRecord.StopSource stop -> stoppedSources.putIfAbsent(stop.source(), stop.reason());
       case LogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
@@ -206,7 +208,7 @@ public final class ClusterState {
 
   private Outcome define(LogRecord.Submitted request, Statement.Ddl ddl) {
     Catalog before = history.newestCatalog();
-    Catalog after = CatalogChanges.apply(before, ddl);
+    Catalog after = CatalogChanges.apply(before, ddl, history.latest().errors());
     history.define(after);
     stoppedSources.keySet().removeIf(source -> after.find(source).isEmpty());
     if (ddl instanceof Statement.PauseSource(String name, boolean paused) && !paused) {
@@ -234,6 +236,13 @@ public final class ClusterState {
       if (id.client() == target.client() && id.sequence() == sequence) {
         finishBuild(new LogRecord.FinishBuild(view, cancelled), replies);
       }
+    }
+  }
+
+  private void startBuild(LogRecord.StartBuild start) {
+    Catalog catalog = history.newestCatalog();
+    if (catalog.find(start.view()).orElse(null) instanceof Relation.View view && view.building()) {
+      history.define(catalog.updating(view.startingAt(start.starts())));
     }
   }
 

@@ -52,6 +52,9 @@ public sealed interface LogRecord {
       NodeId gateway, RequestId id, Membership.@Nullable Change change, Outcome outcome)
       implements LogRecord {}
 
+  /** Records the offsets from which a building view counts its sources. */
+  record StartBuild(RelationId view, SortedMap<RelationId, List<Long>> starts) implements LogRecord {}
+
   /** Publishes the build that adds a view, or drops all of it because it cannot catch up. */
   record FinishBuild(RelationId view, Outcome.@Nullable Failed failure) implements LogRecord {}
 

@@ -40,7 +40,7 @@ public final class PendingDdl {
   /** Adds a statement, or throws what the cluster would say to it at the transaction's epoch. */
   void add(Statement.Ddl ddl) {
     Catalog before = catalog;
-    Catalog after = CatalogChanges.apply(before, ddl);
+    Catalog after = CatalogChanges.apply(before, ddl, List.of());
     for (Build build : List.copyOf(after.builds())) {
       if (!before.builds().contains(build)) {
         after = after.publishing(build);

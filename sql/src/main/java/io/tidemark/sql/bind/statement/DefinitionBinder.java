@@ -51,13 +51,13 @@ final class DefinitionBinder {
         }
         Relation.Derived view = ViewBinder.bind(create, script, binding);
         yield create.replace != null
-            ? Replacements.of(view, binding.catalog())
+            ? Replacements.of(view, create.withOptions(), binding.catalog())
             : new Statement.Create(view, create.ifNotExists() != null, false);
       }
       case CreatePlainViewContext create -> {
         Relation.Derived view = ViewBinder.bind(create, script, binding);
         yield create.replace != null
-            ? Replacements.of(view, binding.catalog())
+            ? Replacements.of(view, create.withOptions(), binding.catalog())
             : new Statement.Create(view, false, false);
       }
       case CreateIndexContext create ->

@@ -1,5 +1,12 @@
 package io.tidemark.sql.bind.statement;
 
+import org.jspecify.annotations.Nullable;
+import org.antlr.v4.runtime.tree.Trees;
+import org.antlr.v4.runtime.tree.TerminalNode;
+import org.antlr.v4.runtime.tree.ParseTree;
+import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
+import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
+import io.tidemark.plan.ViewOptions;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Definition;
 import io.tidemark.plan.Relation;
@@ -20,7 +27,7 @@ final class Replacements {
   private Replacements() {}
 
   /** Returns a plain CREATE if there is nothing to replace. */
-  static Statement.Ddl of(Relation.Derived version, Catalog catalog) {
+  static Statement.Ddl of(Relation.Derived version, @Nullable WithOptionsContext with, Catalog catalog) {
     Relation old = catalog.find(version.name()).orElse(null);
     if (old == null) {
       return new Statement.Create(version, false, true);
@@ -44,8 +51,46 @@ final class Replacements {
       after = with(after, bindAgain((Relation.Derived) dependent, after, old));
     }
     List<Relation> all = after.userRelations();
+    boolean discards = ViewOptions.discardHistory(Options.of(with));
     return new Statement.Replace(
-        List.copyOf(all.subList(all.size() - replaced.size(), all.size())), replaced);
+        List.copyOf(all.subList(all.size() - replaced.size(), all.size())),
+        replaced,
+        discards,
+        repeats((Relation.Derived) old, version, discards));
+  }
+
+  /**
+   * Returns whether a version is the old one again. Adding {@code history = 'discard'} asks to
+   * start afresh, but a script that has it can run twice without losing anything the second time.
+   */
+  private static boolean repeats(Relation.Derived old, Relation.Derived version, boolean discards) {
+    if (!old.columns().equals(version.columns())
+        || !old.dependencies().equals(version.dependencies())) {
+      return false;
+    }
+    if (old instanceof Relation.View before && version instanceof Relation.View after) {
+      return before.plan().equals(after.plan())
+          && ViewOptions.shaping(before.options()).equals(ViewOptions.shaping(after.options()))
+          && (!discards || ViewOptions.discardHistory(before.options()));
+    }
+    CreatePlainViewContext before = (CreatePlainViewContext) parse(old.definition());
+    CreatePlainViewContext after = (CreatePlainViewContext) parse(version.definition());
+    return words(before.query()).equals(words(after.query()))
+        && old.definition().timeZone().equals(version.definition().timeZone())
+        && (!discards || ViewOptions.discardHistory(Options.of(before.withOptions())));
+  }
+
+  private static DefinitionContext parse(Definition definition) {
+    return ScriptParser.parse(definition.sql()).getFirst().definition();
+  }
+
+  /** Returns the tokens of a text, without its spacing and comments. */
+  private static List<String> words(ParseTree text) {
+    return Trees.getDescendants(text).stream()
+        .filter(TerminalNode.class::isInstance)
+        .map(TerminalNode.class::cast)
+        .map(word -> word.getSymbol().getType() + " " + word.getText())
+        .toList();
   }
 
   private static Catalog with(Catalog catalog, Relation relation) {
@@ -55,7 +100,7 @@ final class Replacements {
 
   private static Relation bindAgain(Relation.Derived dependent, Catalog catalog, Relation cause) {
     Definition definition = dependent.definition();
-    DefinitionContext statement = ScriptParser.parse(definition.sql()).getFirst().definition();
+    DefinitionContext statement = parse(definition);
     Binding binding = new Binding(catalog, new Parameters(List.of()), statement, definition);
     try {
       Relation.Derived bound = ViewBinder.bind(statement, definition.sql(), binding);

@@ -56,7 +56,11 @@ final class ViewBinder {
 
   private static Relation.PlainView plain(
       CreatePlainViewContext create, String sql, Binding binding) {
-    DefinitionBinder.refuseOptions(create.withOptions(), "view");
+    Map<String, String> options = Options.of(create.withOptions());
+    // A replacement builds the materialized views over it again, which may have to discard history.
+    if (options.size() != 1 || !ViewOptions.discardHistory(options)) {
+      DefinitionBinder.refuseOptions(create.withOptions(), "view");
+    }
     String name = DefinitionBinder.userName(create.qualifiedName());
     Statement.Query query = query(name, create.nameList(), create.query(), binding);
     return new Relation.PlainView(
