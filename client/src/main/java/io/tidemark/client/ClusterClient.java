@@ -50,6 +50,10 @@ public final class ClusterClient implements Cluster {
       new Outcome.Failed(
           SqlState.STATEMENT_COMPLETION_UNKNOWN,
           "the change is recorded, and takes effect as soon as the cluster commits epochs again");
+  private static final Outcome.Failed NOT_YET_STARTED =
+      new Outcome.Failed(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "the source is recorded but cannot be reached; it will start where its topic ends once it can be");
   private static final Outcome.Failed NO_LEADER =
       new Outcome.Failed(SqlState.CANNOT_CONNECT_NOW, "no leading coordinator answers");
 
@@ -174,7 +178,26 @@ public final class ClusterClient implements Cluster {
         .thenCompose(_ -> define(ddl, cancel))
         .thenCompose(version ->
             visibility.await(
-                snapshot -> snapshot.catalog().version() >= version, NOT_YET_COMMITTED));
+                snapshot -> snapshot.catalog().version() >= version, NOT_YET_COMMITTED))
+        .thenCompose(_ -> awaitStart(ddl));
+  }
+
+  /** A source that starts at its log's end must not miss what is sent after its CREATE returns. */
+  private CompletableFuture<Void> awaitStart(Statement.Ddl ddl) {
+    if (ddl instanceof Statement.Create create
+        && create.relation() instanceof Relation.Source source
+        && source.startsAtLatest()) {
+      return visibility.await(
+          snapshot ->
+              snapshot
+                  .catalog()
+                  .find(source.name())
+                  .filter(Relation.Source.class::isInstance)
+                  .map(created -> snapshot.sources().containsKey(created.id()))
+                  .orElse(true),
+          NOT_YET_STARTED);
+    }
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override

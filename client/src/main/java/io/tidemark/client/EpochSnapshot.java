@@ -98,6 +98,9 @@ final class EpochSnapshot implements Snapshot {
     if (table.id().equals(SystemRelations.VIEW_OFFSETS.id())) {
       return CompletableFuture.completedFuture(HistoryRows.viewOffsets(heard.epoch(), catalog()));
     }
+    if (table.id().equals(SystemRelations.SOURCE_GAPS.id())) {
+      return CompletableFuture.completedFuture(HistoryRows.sourceGaps(catalog()));
+    }
     if (CatalogSchema.find(table.id()).isPresent()) {
       return CompletableFuture.completedFuture(CatalogRows.of(table, catalog()));
     }

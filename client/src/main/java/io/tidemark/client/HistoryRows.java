@@ -36,6 +36,19 @@ final class HistoryRows {
     return SystemRows.batch(SystemRelations.VIEW_OFFSETS, rows);
   }
 
+  static Batch sourceGaps(Catalog catalog) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (Relation relation : catalog.userRelations()) {
+      if (relation instanceof Relation.Source source) {
+        source
+            .gaps()
+            .gaps()
+            .forEach(gap -> rows.add(row(source.name(), gap.partition(), gap.from(), gap.to())));
+      }
+    }
+    return SystemRows.batch(SystemRelations.SOURCE_GAPS, rows);
+  }
+
   /** Returns null for a view that may have started late, and has no record of where. */
   private static @Nullable Long firstOffset(
       Relation.View view, RelationId source, int partition, long origin) {

@@ -1,6 +1,7 @@
 package io.tidemark.connectors;
 
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps finding out, in the background, what partitions a source has. Safe from any thread. */
 public interface SourceMonitor extends AutoCloseable {
@@ -23,15 +24,27 @@ public interface SourceMonitor extends AutoCloseable {
    * @param starts each partition's earliest offset
    * @param ends the offset after each partition's last committed event
    * @param askedMillis the wall time before the ends were asked for
+   * @param chosen where the source's options have it begin, or null for the starts
    */
-  record Found(String identity, long[] starts, long[] ends, long askedMillis, Cleanup cleanup) implements Finding {
+  record Found(
+      String identity,
+      long[] starts,
+      long[] ends,
+      long askedMillis,
+      Cleanup cleanup,
+      long @Nullable [] chosen)
+      implements Finding {
     /** Describes a log that is not compacted. */
     public Found(String identity, long[] starts, long[] ends, long askedMillis) {
-      this(identity, starts, ends, askedMillis, Cleanup.DELETE);
+      this(identity, starts, ends, askedMillis, Cleanup.DELETE, null);
     }
 
     public Found with(Cleanup known) {
-      return new Found(identity, starts, ends, askedMillis, known);
+      return new Found(identity, starts, ends, askedMillis, known, chosen);
+    }
+
+    public Found beginningAt(long[] offsets) {
+      return new Found(identity, starts, ends, askedMillis, cleanup, offsets);
     }
 
     /** Returns how many offsets lie between these and the ends. Those that are missing are 0. */

@@ -241,7 +241,7 @@ public final class Coordinator {
               SqlState.INSUFFICIENT_RESOURCES, "a worker's disk is too full for another pin");
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, refusal));
     } else if (leader != null && receipts.isNew(id)) {
-      leader.append(new LogRecord.Submitted(gateway, id, command));
+      leader.submit(new LogRecord.Submitted(gateway, id, command));
     }
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.epochs.BuildMeter;
 import io.tidemark.coordinator.epochs.EpochDriver;
 import io.tidemark.coordinator.epochs.Pacing;
+import io.tidemark.coordinator.epochs.Resumptions;
 import io.tidemark.coordinator.epochs.SourceWatch;
 import io.tidemark.coordinator.membership.Register;
 import io.tidemark.coordinator.membership.Steward;
@@ -63,6 +64,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final Herald herald;
   private final SourceWatch watch;
   private final BuildMeter meter;
+  private final Resumptions resumptions;
   private final Pacing pacing = new Pacing();
   private final Patience patience = new Patience();
   private final long author;
@@ -114,6 +116,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     herald = new Herald(platform, state, workers, broadcast);
     watch = new SourceWatch(clock, connectors);
     meter = new BuildMeter(state, watch);
+    resumptions = new Resumptions(clock, state, watch, this::append);
     author = platform.newRandom().nextLong();
     startedNanos = clock.nanos();
     checkedNanos = startedNanos - checkNanos();
@@ -160,6 +163,13 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     return supervisor.obstacle();
   }
 
+  /** Logs a gateway's command, at once unless it has to wait for a source's answer. */
+  void submit(LogRecord.Submitted request) {
+    if (!resumptions.take(request)) {
+      append(request);
+    }
+  }
+
   /** Does whatever is due. */
   void step() {
     // No commit may be decided by an in-sync set that a record on its way is about to replace.
@@ -173,6 +183,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       gateways.forget(steward.departures()::isGone);
       supervise();
       expirePins();
+      resumptions.step();
     }
     if (driver != null && !isPlacing()) {
       driver.step();

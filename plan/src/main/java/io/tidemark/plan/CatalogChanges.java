@@ -53,13 +53,16 @@ public final class CatalogChanges {
         SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(relation.name()));
   }
 
-  private static Catalog replace(Catalog catalog, Statement.Replace replace, List<ViewError> errors) {
+  private static Catalog replace(
+      Catalog catalog, Statement.Replace replace, List<ViewError> errors) {
     refuseIfBeingReplaced(catalog, replace.replaced());
     RelationId old = replace.replaced().getFirst();
     // Only a new build revives a view that has stopped.
     if (replace.repeats()
         && catalog.find(old).isPresent()
-        && errors.stream().noneMatch(error -> error.lastsForGood() && replace.replaced().contains(error.view()))) {
+        && errors.stream()
+            .noneMatch(
+                error -> error.lastsForGood() && replace.replaced().contains(error.view()))) {
       return catalog;
     }
     List<Relation> affected = catalog.withDependents(old);

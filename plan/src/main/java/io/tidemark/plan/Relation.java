@@ -55,15 +55,36 @@ public sealed interface Relation {
       List<Column> columns,
       List<Integer> primaryKey,
       Map<String, String> options,
-      boolean paused)
+      boolean paused,
+      SourceGaps gaps)
       implements Relation {
+    /** Makes a source that has skipped nothing. */
+    public Source(
+        RelationId id,
+        String name,
+        List<Column> columns,
+        List<Integer> primaryKey,
+        Map<String, String> options,
+        boolean paused) {
+      this(id, name, columns, primaryKey, options, paused, SourceGaps.NONE);
+    }
+
     @Override
     public Source renumbered(UnaryOperator<RelationId> ids) {
-      return new Source(ids.apply(id), name, columns, primaryKey, options, paused);
+      return new Source(ids.apply(id), name, columns, primaryKey, options, paused, gaps);
     }
 
     public Source with(Map<String, String> newOptions, boolean nowPaused) {
-      return new Source(id, name, columns, primaryKey, newOptions, nowPaused);
+      return new Source(id, name, columns, primaryKey, newOptions, nowPaused, gaps);
+    }
+
+    public Source skipping(SourceGaps more) {
+      return new Source(id, name, columns, primaryKey, options, paused, gaps.then(more));
+    }
+
+    /** Returns whether it begins wherever its log ends when it is first looked at. */
+    public boolean startsAtLatest() {
+      return "latest".equalsIgnoreCase(options.get("start_at"));
     }
 
     /** Leaves out the options, some of which are secrets. */

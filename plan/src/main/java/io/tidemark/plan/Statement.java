@@ -41,7 +41,9 @@ public sealed interface Statement {
    * @param discards whether the new versions may lack events that the old ones have counted
    * @param repeats whether the view has this definition already
    */
-  record Replace(List<Relation> versions, List<RelationId> replaced, boolean discards, boolean repeats) implements Ddl {}
+  record Replace(
+      List<Relation> versions, List<RelationId> replaced, boolean discards, boolean repeats)
+      implements Ddl {}
 
   /** What statements call a relation. */
   enum ObjectKind {
@@ -82,8 +84,16 @@ public sealed interface Statement {
   record Drop(ObjectKind kind, List<String> names, boolean ifExists, boolean cascade)
       implements Ddl {}
 
-  /** ALTER SOURCE with PAUSE or RESUME. */
-  record PauseSource(String name, boolean paused) implements Ddl {}
+  /**
+   * ALTER SOURCE with PAUSE or RESUME.
+   *
+   * @param skipsGaps whether it resumes past events that the log has lost
+   */
+  record PauseSource(String name, boolean paused, boolean skipsGaps) implements Ddl {
+    public PauseSource(String name, boolean paused) {
+      this(name, paused, false);
+    }
+  }
 
   /** ALTER SOURCE with SET. The source has all of its new options. */
   record ReconnectSource(Relation.Source source) implements Ddl {}

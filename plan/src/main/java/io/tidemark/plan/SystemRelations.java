@@ -140,6 +140,16 @@ public final class SystemRelations {
               new Column("partition_id", SqlType.INTEGER),
               new Column("first_offset", SqlType.BIGINT)));
 
+  public static final Relation.Virtual SOURCE_GAPS =
+      new Relation.Virtual(
+          new RelationId(51),
+          "tidemark.source_gaps",
+          List.of(
+              new Column("source", SqlType.TEXT),
+              new Column("partition_id", SqlType.INTEGER),
+              new Column("from_offset", SqlType.BIGINT),
+              new Column("to_offset", SqlType.BIGINT)));
+
   public static final List<Relation> ALL =
       List.of(
           REJECTIONS,
@@ -155,6 +165,7 @@ public final class SystemRelations {
           DEPENDENCIES,
           USERS,
           VIEW_OFFSETS,
+          SOURCE_GAPS,
           SkippedRows.OF_ALL_VIEWS);
 
   private SystemRelations() {}

@@ -1,9 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import org.apache.kafka.common.requests.DescribeConfigsResponse;
-import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.requests.AbstractRequest;
-import java.util.function.Function;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
@@ -11,15 +7,18 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +67,7 @@ final class KafkaMonitor implements SourceMonitor {
   }
 
   private final TopicLink link;
+  private final long startAt;
   private final Loop loop;
   private final Clock clock;
   private @Nullable Round round;
@@ -76,15 +76,17 @@ final class KafkaMonitor implements SourceMonitor {
   private volatile Finding latest = new Unreachable("no answer from the brokers yet");
   private volatile boolean closed;
 
-  private KafkaMonitor(TopicLink link, Loop loop, Clock clock) {
+  private KafkaMonitor(TopicLink link, long startAt, Loop loop, Clock clock) {
     this.clock = clock;
     this.link = link;
+    this.startAt = startAt;
     this.loop = loop;
     secondOpinionNanos = clock.nanos();
   }
 
-  static KafkaMonitor start(TopicLink link, SourceType.Surroundings surroundings) {
-    KafkaMonitor monitor = new KafkaMonitor(link, surroundings.monitorLoop(), surroundings.clock());
+  static KafkaMonitor start(TopicLink link, long startAt, SourceType.Surroundings surroundings) {
+    KafkaMonitor monitor =
+        new KafkaMonitor(link, startAt, surroundings.monitorLoop(), surroundings.clock());
     monitor.loop.execute(monitor::step);
     return monitor;
   }
@@ -160,6 +162,7 @@ final class KafkaMonitor implements SourceMonitor {
       }
     }
     started.unsent.add(cleanup(started));
+    askWhereToBegin(started);
     started.unsent.forEach(question -> started.awaited.add(question.broker()));
     return started;
   }
@@ -168,6 +171,29 @@ final class KafkaMonitor implements SourceMonitor {
   private @Nullable String confirm(Node broker, ClientResponse answer) {
     String problem = link.learn(broker, answer);
     return TopicLink.OUTDATED.equals(problem) ? null : problem;
+  }
+
+  /** A partition with no record at or after the option's time begins at its end. */
+  private void askWhereToBegin(Round asking) {
+    if (startAt == ListOffsetsRequest.EARLIEST_TIMESTAMP
+        || !(asking.finding instanceof Found found)) {
+      return;
+    }
+    if (latest instanceof Found before
+        && before.chosen() != null
+        && before.ends().length == found.ends().length) {
+      asking.finding = found.beginningAt(before.chosen());
+      return;
+    }
+    long[] chosen = new long[found.ends().length];
+    asking.finding = found.beginningAt(chosen);
+    for (Node leader : new LinkedHashSet<>(asking.layout.leaders().values())) {
+      asking.unsent.add(
+          offsets(asking.layout, leader, ListOffsetsRequest.LATEST_TIMESTAMP, chosen));
+      if (startAt != ListOffsetsRequest.LATEST_TIMESTAMP) {
+        asking.unsent.add(offsets(asking.layout, leader, startAt, chosen));
+      }
+    }
   }
 
   /** A topic whose settings the login may not see counts as one that is not compacted. */
@@ -226,7 +252,9 @@ final class KafkaMonitor implements SourceMonitor {
         if (error != Errors.NONE) {
           return "partition " + partition.partitionIndex() + ": " + error.message();
         }
-        answers[partition.partitionIndex()] = partition.offset();
+        if (partition.offset() != ListOffsetsResponse.UNKNOWN_OFFSET) {
+          answers[partition.partitionIndex()] = partition.offset();
+        }
       }
     }
     return null;

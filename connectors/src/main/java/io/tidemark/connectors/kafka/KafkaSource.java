@@ -5,19 +5,25 @@ import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.types.Column;
+import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.text.TextFormat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.utils.Utils;
 
 /**
  * A source that reads a Kafka topic.
  *
  * @param seeds the brokers to ask first, with negative ids that no real broker has
+ * @param startAt where its history begins, as the timestamp of a request for offsets
  */
-public record KafkaSource(List<Node> seeds, String topic, BrokerLogin login, RecordFormat format)
+public record KafkaSource(
+    List<Node> seeds, String topic, BrokerLogin login, RecordFormat format, long startAt)
     implements SourceType {
   private static final int MAX_PORT = 65_535;
 
@@ -40,13 +46,18 @@ public record KafkaSource(List<Node> seeds, String topic, BrokerLogin login, Rec
       throw options.invalid("topic", "up to 249 letters, digits, dots, dashes and underscores");
     }
     return new KafkaSource(
-        seeds, topic, new BrokerLogin(options), new RecordFormat(columns, primaryKey, options));
+        seeds,
+        topic,
+        new BrokerLogin(options),
+        new RecordFormat(columns, primaryKey, options),
+        startAt(options));
   }
 
   @Override
   public SourceMonitor monitor(Surroundings surroundings) {
     return format.watching(
-        KafkaMonitor.start(new TopicLink(this, surroundings), surroundings), surroundings.clock());
+        KafkaMonitor.start(new TopicLink(this, surroundings), startAt, surroundings),
+        surroundings.clock());
   }
 
   @Override
@@ -55,6 +66,23 @@ public record KafkaSource(List<Node> seeds, String topic, BrokerLogin login, Rec
         new TopicLink(this, surroundings),
         format.decoder(wanted, surroundings.clock()),
         surroundings.clock());
+  }
+
+  private static long startAt(SourceOptions options) {
+    String text = options.optionalText("start_at").orElse("earliest");
+    if (text.equalsIgnoreCase("earliest")) {
+      return ListOffsetsRequest.EARLIEST_TIMESTAMP;
+    }
+    if (text.equalsIgnoreCase("latest")) {
+      return ListOffsetsRequest.LATEST_TIMESTAMP;
+    }
+    try {
+      long micros = ((LongVector) TextFormat.parse(SqlType.TIMESTAMPTZ, text)).values[0];
+      return Math.max(0, Math.ceilDiv(micros, 1000));
+    } catch (SqlException _) {
+      throw options.invalid(
+          "start_at", "earliest, latest or a timestamp such as 2027-01-04 22:00:00+00");
+    }
   }
 
   private static SqlException invalidBrokers(SourceOptions options) {

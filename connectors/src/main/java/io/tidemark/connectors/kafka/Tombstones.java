@@ -3,16 +3,11 @@ package io.tidemark.connectors.kafka;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
-import java.util.List;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.message.DescribeConfigsRequestData;
-import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 
 /**
@@ -81,8 +76,8 @@ final class Tombstones {
       return;
     }
     asking = true;
-    link.brokers().send(broker, link.settingQuestion(TopicConfig.DELETE_RETENTION_MS_CONFIG),
-            this::onAnswer);
+    link.brokers()
+        .send(broker, link.settingQuestion(TopicConfig.DELETE_RETENTION_MS_CONFIG), this::onAnswer);
   }
 
   private void onAnswer(ClientResponse response) {

@@ -1,12 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import org.apache.kafka.common.requests.DescribeConfigsRequest;
-import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
-import org.apache.kafka.common.message.DescribeConfigsRequestData;
-import org.apache.kafka.common.config.ConfigResource;
-import java.util.Objects;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
@@ -20,7 +13,11 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;

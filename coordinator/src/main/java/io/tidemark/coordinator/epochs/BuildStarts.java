@@ -73,6 +73,9 @@ final class BuildStarts {
    * last record, and only compaction keeps those when a log's start moves.
    */
   static long[] originsOf(Relation source, Found log) {
+    if (log.chosen() != null) {
+      return log.chosen();
+    }
     return Upserts.feed(source) && log.cleanup().deletes()
         ? new long[log.starts().length]
         : log.starts();
@@ -86,13 +89,14 @@ final class BuildStarts {
   /** Returns those of a view's starts that do not go without saying. */
   SortedMap<RelationId, List<Long>> toRecord(Relation.View view) {
     SortedMap<RelationId, List<Long>> recorded = new TreeMap<>();
-    of(view).forEach((source, offsets) -> {
-      if (Builds.isReplayed(catalog, source)
-          && (ViewOptions.acceptMissingHistory(view.options())
-              || !Arrays.equals(offsets, progress(source).origins()))) {
-        recorded.put(source, boxed(offsets));
-      }
-    });
+    of(view)
+        .forEach((source, offsets) -> {
+          if (Builds.isReplayed(catalog, source)
+              && (ViewOptions.acceptMissingHistory(view.options())
+                  || !Arrays.equals(offsets, progress(source).origins()))) {
+            recorded.put(source, boxed(offsets));
+          }
+        });
     return recorded;
   }
 
@@ -153,7 +157,9 @@ final class BuildStarts {
         && !ofLog.isEmpty()
         && !build.discards()
         && !Offsets.behind(needed, log.ends()).isEmpty()) {
-      lack(view, "the topic of source %s is compacted, which removes history".formatted(name(source)));
+      lack(
+          view,
+          "the topic of source %s is compacted, which removes history".formatted(name(source)));
     }
     return withinLog(view, source, needed);
   }
@@ -166,7 +172,9 @@ final class BuildStarts {
     return withinLog(
         view,
         source,
-        log != null && unread ? originsOf(catalog.get(source), log) : progress.offsets());
+        log != null && log.chosen() == null && unread
+            ? originsOf(catalog.get(source), log)
+            : progress.offsets());
   }
 
   private long[] withinLog(Relation.View view, RelationId source, long[] needed) {
@@ -181,7 +189,9 @@ final class BuildStarts {
             ? ViewOptions.acceptMissingHistory(view.options())
             : build.discards();
     if (!gone.isEmpty() && !accepted) {
-      lack(view, "the history of source %s is gone from partitions %s".formatted(name(source), gone));
+      lack(
+          view,
+          "the history of source %s is gone from partitions %s".formatted(name(source), gone));
       return needed;
     }
     return Offsets.later(needed, log.starts());

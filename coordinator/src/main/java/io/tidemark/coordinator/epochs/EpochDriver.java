@@ -320,7 +320,10 @@ public final class EpochDriver {
       builds.fail(
           reading.view(),
           "the history of source %s cannot be read for \"%s\": %s"
-              .formatted(catalog.get(reading.source()).name(), catalog.get(reading.view()).name(), failure));
+              .formatted(
+                  catalog.get(reading.source()).name(),
+                  catalog.get(reading.view()).name(),
+                  failure));
     } else if (state.whyStopped(reading.source()) == null) {
       commits.append(new LogRecord.StopSource(reading.source(), failure));
     }

@@ -133,14 +133,13 @@ final class EpochPlanner {
     List<EpochPlan.Replay> replays =
         builds.replays(catalog, source, progress, pacing.replayBudget(workers.worstStrain()));
     boolean live = Builds.hasPublishedReader(catalog, source);
-    long[] starts = progress.offsets();
-    int[] marks = progress.marks();
+    long[] starts = ((Relation.Source) catalog.get(source)).gaps().past(progress.offsets());
     List<long[]> builders = builds.startsOf(catalog, source);
     if (!live && !builders.isEmpty()) {
       // Nothing depends on the events before the earliest view's start, which may be gone.
       starts = Offsets.later(starts, builders.stream().reduce(Offsets::earlier).orElseThrow());
-      marks = Arrays.equals(starts, progress.offsets()) ? marks : new int[0];
     }
+    int[] marks = Arrays.equals(starts, progress.offsets()) ? progress.marks() : new int[0];
     boolean reading = isReadable(catalog, source) && (live || !builders.isEmpty());
     return new EpochPlan.Feed(
         source,
@@ -176,7 +175,12 @@ final class EpochPlanner {
         sources.put(
             source,
             new SourceProgress(
-found.identity(), origins, origins, new int[0], Backlog.UNKNOWN, clock.wallMillis()));
+                found.identity(),
+                origins,
+                origins,
+                new int[0],
+                Backlog.UNKNOWN,
+                clock.wallMillis()));
       }
       return;
     }
@@ -196,7 +200,9 @@ found.identity(), origins, origins, new int[0], Backlog.UNKNOWN, clock.wallMilli
             Offsets.extend(latest.offsets(), origins),
             latest.marks(),
             latest.completeMillis(),
-            isUnread(source, latest) ? clock.wallMillis() : known.beganMillis()));
+            isUnread(source, latest)
+                ? clock.wallMillis()
+                : Math.max(known.beganMillis(), relation.gaps().acceptedMillis())));
   }
 
   private boolean isUnread(RelationId source, SourceProgress progress) {

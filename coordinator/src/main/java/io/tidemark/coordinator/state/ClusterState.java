@@ -1,11 +1,11 @@
 package io.tidemark.coordinator.state;
 
-import io.tidemark.plan.Relation;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
@@ -157,6 +157,7 @@ public final class ClusterState {
           replies.add(settle(gateway, id, outcome));
         }
       }
+      case LogRecord.SkipGaps skip -> replies.addAll(skipGaps(skip));
       case LogRecord.StartBuild start -> startBuild(start);
       case LogRecord.FinishBuild finish -> finishBuild(finish, replies);
       case LogRecord.StopSource stop -> stoppedSources.putIfAbsent(stop.source(), stop.reason());
@@ -211,7 +212,7 @@ public final class ClusterState {
     Catalog after = CatalogChanges.apply(before, ddl, history.latest().errors());
     history.define(after);
     stoppedSources.keySet().removeIf(source -> after.find(source).isEmpty());
-    if (ddl instanceof Statement.PauseSource(String name, boolean paused) && !paused) {
+    if (ddl instanceof Statement.PauseSource(String name, boolean paused, _) && !paused) {
       stoppedSources.remove(after.find(name).orElseThrow().id());
     }
     if (after.builds().size() > before.builds().size()) {
@@ -237,6 +238,16 @@ public final class ClusterState {
         finishBuild(new LogRecord.FinishBuild(view, cancelled), replies);
       }
     }
+  }
+
+  private List<Reply> skipGaps(LogRecord.SkipGaps skip) {
+    LogRecord.Submitted request = skip.request();
+    Catalog catalog = history.newestCatalog();
+    if (receiptsOf(request.gateway(), request.id()).isNew(request.id())
+        && catalog.find(skip.source()).orElse(null) instanceof Relation.Source source) {
+      history.define(catalog.updating(source.skipping(skip.gaps())));
+    }
+    return apply(request);
   }
 
   private void startBuild(LogRecord.StartBuild start) {

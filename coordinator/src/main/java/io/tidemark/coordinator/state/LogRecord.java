@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.plan.SourceGaps;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Origin;
@@ -53,13 +54,17 @@ public sealed interface LogRecord {
       implements LogRecord {}
 
   /** Records the offsets from which a building view counts its sources. */
-  record StartBuild(RelationId view, SortedMap<RelationId, List<Long>> starts) implements LogRecord {}
+  record StartBuild(RelationId view, SortedMap<RelationId, List<Long>> starts)
+      implements LogRecord {}
 
   /** Publishes the build that adds a view, or drops all of it because it cannot catch up. */
   record FinishBuild(RelationId view, Outcome.@Nullable Failed failure) implements LogRecord {}
 
   /** Stops a source that cannot go on without skipping or repeating events. */
   record StopSource(RelationId source, String reason) implements LogRecord {}
+
+  /** A request to resume a source, with the events that the leader has found it must skip. */
+  record SkipGaps(Submitted request, RelationId source, SourceGaps gaps) implements LogRecord {}
 
   /** Ends a pin whose time is up, unless it was renewed after {@code serial}. */
   record ExpirePin(long epoch, long serial) implements LogRecord {}

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.plan.SystemRelations;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.exchange.BlockReader;
 import io.tidemark.dataflow.exchange.Records;
@@ -13,6 +12,7 @@ import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SystemRelations;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.layout;
 
-import java.util.Set;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.exchange.Inbox;
 import io.tidemark.dataflow.exchange.Records;
@@ -10,6 +9,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.codec.Varints;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import net.jpountz.lz4.LZ4Factory;
 

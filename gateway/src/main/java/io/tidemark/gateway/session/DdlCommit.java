@@ -100,7 +100,9 @@ final class DdlCommit {
       case Statement.Replace replace ->
           new Statement.Replace(
               replace.versions().stream().map(view -> view.renumbered(this::committedId)).toList(),
-              replace.replaced().stream().map(this::committedId).toList(), replace.discards(), replace.repeats());
+              replace.replaced().stream().map(this::committedId).toList(),
+              replace.discards(),
+              replace.repeats());
       case Statement.ReconnectSource change ->
           new Statement.ReconnectSource(change.source().renumbered(this::committedId));
       default -> ddl;

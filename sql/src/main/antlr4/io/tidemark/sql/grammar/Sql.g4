@@ -31,7 +31,7 @@ definition
     | 'drop' (kind='source' | kind='table' | kind='materialized' 'view' | kind='view'
         | kind='index' 'concurrently'?) ('if' exists='exists')?
         qualifiedName (',' qualifiedName)* (cascade='cascade' | 'restrict')?    # drop
-  | 'alter' 'source' qualifiedName (pause='pause' | 'resume')                 # alterSource
+  | 'alter' 'source' qualifiedName (pause='pause' | 'resume' withOptions?)    # alterSource
   | 'alter' 'source' qualifiedName 'set' '(' option (',' option)* ')'         # reconnectSource
   | verb=('create' | 'alter') ('user' | 'role') name 'with'? userOption*      # defineUser
   | 'drop' ('user' | 'role') ('if' exists='exists')? name                     # dropUser

@@ -1,6 +1,7 @@
 package io.tidemark.systemtests.workloads;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.systemtests.recovery.Rows;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
@@ -69,7 +71,8 @@ class RetentionTest {
     run("CREATE MATERIALIZED VIEW a_report AS SELECT total FROM a_revenue");
     expire("a", 1);
 
-    String rate = "CREATE OR REPLACE MATERIALIZED VIEW a_rate %s AS SELECT %d * rate AS rate FROM a_rates";
+    String rate =
+        "CREATE OR REPLACE MATERIALIZED VIEW a_rate %s AS SELECT %d * rate AS rate FROM a_rates";
     String plain = "CREATE OR REPLACE VIEW a_plain %s AS SELECT amount FROM a WHERE amount > %d";
     for (String replace :
         List.of(
@@ -103,14 +106,16 @@ class RetentionTest {
     sales("b");
     run("CREATE MATERIALIZED VIEW b_all AS SELECT sum(amount) FROM b");
     expire("b", 1);
-    run("CREATE MATERIALIZED VIEW b_late WITH (history = 'available') AS SELECT sum(amount) FROM b");
+    run(
+        "CREATE MATERIALIZED VIEW b_late WITH (history = 'available') AS SELECT sum(amount) FROM b");
     cluster.killAll();
     cluster.restart();
 
     run("CREATE OR REPLACE MATERIALIZED VIEW b_late AS SELECT 2 * sum(amount) AS sum FROM b");
     assertThat(rows("TABLE b_late")).containsExactly("100");
     assertThat(
-            rows("SELECT view || first_offset FROM tidemark.view_offsets WHERE source = 'b' ORDER BY 1"))
+            rows(
+                "SELECT view || first_offset FROM tidemark.view_offsets WHERE source = 'b' ORDER BY 1"))
         .containsExactly("b_all0", "b_late1");
   }
 
@@ -183,6 +188,50 @@ class RetentionTest {
     assertThat(rows(counts)).containsExactly("dropped1", "kept3000");
   }
 
+  @Test
+  void aSourceResumesPastLostEventsOnlyWhenToldToAndRecordsThem() throws Exception {
+    sales("g");
+    run("CREATE MATERIALIZED VIEW g_total AS SELECT sum(amount) FROM g");
+    run("ALTER SOURCE g PAUSE");
+    send("g", "k", "{\"amount\": 1}");
+    send("g", "k", "{\"amount\": 2}");
+    long last = send("g", "k", "{\"amount\": 4}");
+    expire("g", last);
+
+    assertThat(refusal("ALTER SOURCE g RESUME")).contains("[0]", "history = 'available'");
+    assertThat(rows("SELECT state FROM tidemark.sources WHERE name = 'g'"))
+        .containsExactly("paused");
+    run("ALTER SOURCE g RESUME WITH (history = 'available')");
+    await("g", last);
+    run("ALTER SOURCE g RESUME WITH (history = 'available')");
+    assertThat(rows("TABLE g_total")).containsExactly("1004");
+    assertThat(rows("TABLE tidemark.source_gaps")).containsExactly("g|0|2|4");
+  }
+
+  @Test
+  void aSourceBeginsWhereItIsToldTo() throws Exception {
+    kafka.createTopic("h", 2);
+    long cut = Instant.now().minusSeconds(3600).toEpochMilli();
+    producer.send(new ProducerRecord<>("h", 0, cut - 1, "k", "{\"amount\": 1}")).get();
+    producer.send(new ProducerRecord<>("h", 1, cut - 1, "k", "{\"amount\": 2}")).get();
+    producer.send(new ProducerRecord<>("h", 0, cut, "k", "{\"amount\": 4}")).get();
+    run(
+        source(
+            "h_timed",
+            "h",
+            "amount int",
+            ", start_at = '%s'".formatted(Instant.ofEpochMilli(cut))));
+    run(source("h_latest", "h", "amount int", ", start_at = 'latest'"));
+    producer.send(new ProducerRecord<>("h", 1, "k", "{\"amount\": 8}")).get();
+
+    run("CREATE MATERIALIZED VIEW h_since AS SELECT sum(amount) FROM h_timed");
+    run("CREATE MATERIALIZED VIEW h_new AS SELECT sum(amount) FROM h_latest");
+    assertThat(rows("TABLE h_since")).containsExactly("12");
+    assertThat(rows("TABLE h_new")).containsExactly("8");
+    assertThatThrownBy(() -> run(source("h_bad", "h", "amount int", ", start_at = 'soon'")))
+        .hasMessageContaining("start_at");
+  }
+
   /** Makes a topic and a source of that name, with a sale of 950 and then one of 50. */
   private static void sales(String name) throws Exception {
     kafka.createTopic(name, 1);
@@ -223,8 +272,14 @@ class RetentionTest {
               Map.of(resource, List.of(new AlterConfigOp(policy, AlterConfigOp.OpType.SET))))
           .all()
           .get();
-      while (!admin.describeConfigs(List.of(resource)).values().get(resource).get()
-          .get(policy.name()).value().equals(policy.value())) {
+      while (!admin
+          .describeConfigs(List.of(resource))
+          .values()
+          .get(resource)
+          .get()
+          .get(policy.name())
+          .value()
+          .equals(policy.value())) {
         Thread.sleep(20);
       }
     }

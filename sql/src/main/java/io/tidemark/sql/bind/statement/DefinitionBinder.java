@@ -3,6 +3,7 @@ package io.tidemark.sql.bind.statement;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.ViewOptions;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
@@ -65,7 +66,8 @@ final class DefinitionBinder {
               ViewBinder.bind(create, script, binding), create.ifNotExists() != null, false);
       case DropContext drop -> drop(drop);
       case AlterSourceContext alter ->
-          new Statement.PauseSource(userName(alter.qualifiedName()), alter.pause != null);
+          new Statement.PauseSource(
+              userName(alter.qualifiedName()), alter.pause != null, skipsGaps(alter.withOptions()));
       case ReconnectSourceContext alter -> reconnect(alter, binding.catalog());
       case DefineUserContext user -> UserBinder.bind(user);
       case DropUserContext user -> UserBinder.bind(user);
@@ -85,6 +87,15 @@ final class DefinitionBinder {
         elements.primaryKey(),
         Options.of(create.withOptions()),
         false);
+  }
+
+  private static boolean skipsGaps(@Nullable WithOptionsContext with) {
+    if (with != null
+        && !Options.of(with).equals(Map.of(ViewOptions.HISTORY, ViewOptions.AVAILABLE))) {
+      throw Errors.of(
+          SqlState.INVALID_PARAMETER_VALUE, "the only option of RESUME is history = 'available'");
+    }
+    return with != null;
   }
 
   private static Statement reconnect(ReconnectSourceContext alter, Catalog catalog) {

@@ -1,33 +1,34 @@
 package io.tidemark.sql.bind.statement;
 
-import org.jspecify.annotations.Nullable;
-import org.antlr.v4.runtime.tree.Trees;
-import org.antlr.v4.runtime.tree.TerminalNode;
-import org.antlr.v4.runtime.tree.ParseTree;
-import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
-import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
-import io.tidemark.plan.ViewOptions;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Definition;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.ViewOptions;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Parameters;
+import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
+import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.Collections;
 import java.util.List;
+import org.antlr.v4.runtime.tree.ParseTree;
+import org.antlr.v4.runtime.tree.TerminalNode;
+import org.antlr.v4.runtime.tree.Trees;
+import org.jspecify.annotations.Nullable;
 
 /** Turns CREATE OR REPLACE into new versions of a view and of all that depends on it. */
 final class Replacements {
   private Replacements() {}
 
   /** Returns a plain CREATE if there is nothing to replace. */
-  static Statement.Ddl of(Relation.Derived version, @Nullable WithOptionsContext with, Catalog catalog) {
+  static Statement.Ddl of(
+      Relation.Derived version, @Nullable WithOptionsContext with, Catalog catalog) {
     Relation old = catalog.find(version.name()).orElse(null);
     if (old == null) {
       return new Statement.Create(version, false, true);

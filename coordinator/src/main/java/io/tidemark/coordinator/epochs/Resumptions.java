@@ -1,0 +1,121 @@
+package io.tidemark.coordinator.epochs;
+
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.LogRecord;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SourceGaps;
+import io.tidemark.plan.Statement;
+import io.tidemark.protocol.Command;
+import io.tidemark.protocol.Outcome;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.SqlState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Holds each RESUME until the source's log has said what it still has, and then decides it. */
+public final class Resumptions {
+  private final Clock clock;
+  private final ClusterState state;
+  private final SourceWatch watch;
+  private final Consumer<LogRecord> log;
+
+  /** When each request first came, by the wall clock. */
+  private final Map<LogRecord.Submitted, Long> held = new LinkedHashMap<>();
+
+  public Resumptions(Clock clock, ClusterState state, SourceWatch watch, Consumer<LogRecord> log) {
+    this.clock = clock;
+    this.state = state;
+    this.watch = watch;
+    this.log = log;
+  }
+
+  /** Takes a request if it is a RESUME, and returns whether it is. */
+  public boolean take(LogRecord.Submitted request) {
+    if (resumeIn(request) == null) {
+      return false;
+    }
+    held.putIfAbsent(request, clock.wallMillis());
+    step();
+    return true;
+  }
+
+  /** Logs the requests that can be decided. */
+  public void step() {
+    for (LogRecord.Submitted request : List.copyOf(held.keySet())) {
+      LogRecord decision = decide(request, held.merge(request, clock.wallMillis(), Math::min));
+      if (decision != null) {
+        held.remove(request);
+        log.accept(decision);
+      }
+    }
+  }
+
+  private @Nullable LogRecord decide(LogRecord.Submitted request, long sinceMillis) {
+    Statement.PauseSource resume = resumeIn(request);
+    if (resume == null
+        || !(state.history().newestCatalog().find(resume.name()).orElse(null)
+            instanceof Relation.Source source)) {
+      return request;
+    }
+    SourceProgress progress = state.history().latest().sources().get(source.id());
+    if (progress == null
+        || !Builds.hasPublishedReader(state.history().newestCatalog(), source.id())) {
+      // Its first view decides where it goes on.
+      return request;
+    }
+    if (watch.isUnreachable(source.id())) {
+      return resume.skipsGaps()
+          ? refusal(
+              request,
+              "source %s cannot be reached, so what it has lost is not known"
+                  .formatted(source.name()))
+          : request;
+    }
+    SourceMonitor.Found found = watch.found(source.id());
+    if (found == null || found.askedMillis() < sinceMillis) {
+      return null;
+    }
+    if (!found.identity().equals(progress.identity())) {
+      return refusal(
+          request,
+          "the topic of source %s was deleted and created again; create a new source"
+              .formatted(source.name()));
+    }
+    if (!source.paused() && state.whyStopped(source.id()) == null) {
+      return request;
+    }
+    long[] offsets = source.gaps().past(progress.offsets());
+    List<Integer> gone = Offsets.behind(offsets, found.starts());
+    if (resume.skipsGaps()) {
+      List<SourceGaps.Gap> gaps =
+          gone.stream().map(p -> new SourceGaps.Gap(p, offsets[p], found.starts()[p])).toList();
+      return new LogRecord.SkipGaps(request, source.id(), new SourceGaps(gaps, clock.wallMillis()));
+    }
+    return gone.isEmpty()
+        ? request
+        : refusal(
+            request,
+            "unread events of source %s are gone from partitions %s; RESUME WITH (history = 'available') goes on without them"
+                .formatted(source.name(), gone));
+  }
+
+  private static LogRecord refusal(LogRecord.Submitted request, String reason) {
+    return new LogRecord.Administered(
+        request.gateway(),
+        request.id(),
+        null,
+        new Outcome.Failed(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, reason));
+  }
+
+  private static Statement.@Nullable PauseSource resumeIn(LogRecord.Submitted request) {
+    return request.command() instanceof Command.Define(Statement.PauseSource resume)
+            && !resume.paused()
+        ? resume
+        : null;
+  }
+}
