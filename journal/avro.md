@@ -17,8 +17,22 @@ bring it near JSON's cost, with the text path kept for all other pairs of types.
 ## When the registry does not answer
 
 Rejecting an event because a service is down would turn an outage into missing sales. So a partition waits before a schema that it does
-not know. But waiting for ever on "no such schema" would let one stray record that starts with a zero block its partition. The registry's
-own denial is believed after four tries, and the event is kept whole among the rejected ones.
+not know. The first form believed "no such schema" after four tries, so that one stray record that starts with a zero could not block its
+partition. That was wrong: a registry with access rules gives the same answer, 40403, to a login that has lost a right, and eight seconds of
+that rejected valid events for good.
+
+| option | why not |
+| --- | --- |
+| Believe the denial after a longer time | Any time is shorter than some outage, and the loss is silent. |
+| Believe it while the topic's own subject can be read | Records may be written under other subjects, each with its own rights. |
+| **Wait, say why, and let an operator choose `unknown_schema = 'reject'`** | Chosen. A stray record blocks its partition until someone acts, but visibly, and it holds no other source back. |
+
+References are followed by the reader, subject by subject. Asking for `?format=resolved` saved those calls, but one registry ignores it and another answers 501.
+
+## Logical types follow the column
+
+One spelling for each logical type was wrong in both directions. A `bigint` column stopped reading a long once its producer marked it
+as a timestamp, and Debezium's microseconds, which carry only a `connect.name`, were read as seconds by an `interval`. The writer now knows which column a field feeds.
 
 ## Secrets in options, not in files
 

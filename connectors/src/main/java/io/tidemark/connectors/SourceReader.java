@@ -64,6 +64,11 @@ public interface SourceReader extends AutoCloseable {
   /** Returns why reading has stopped for good: going on would skip or repeat events. */
   Optional<String> failure();
 
+  /** Returns why some partition waits although it has events. It goes on once that has passed. */
+  default Optional<String> obstacle() {
+    return Optional.empty();
+  }
+
   @Override
   void close();
 

@@ -193,7 +193,10 @@ final class Reporter {
           new SourceReport(source.name(), "unreachable", null, reason);
       case SourceMonitor.Found found -> {
         long lag = found.eventsAfter(progress == null ? found.starts() : progress.offsets());
-        yield new SourceReport(source.name(), source.paused() ? "paused" : "running", lag, null);
+        String obstacle = source.paused() ? null : watch.obstacle(source.id());
+        yield obstacle != null
+            ? new SourceReport(source.name(), "unreachable", lag, obstacle)
+            : new SourceReport(source.name(), source.paused() ? "paused" : "running", lag, null);
       }
     };
   }

@@ -47,9 +47,9 @@ final class AvroTarget {
   private AvroTarget() {}
 
   static void check(byte[] input) {
-    AvroToJson json = new AvroToJson();
+    AvroToJson json = new AvroToJson(List.of());
     try {
-      json.add(SCHEMA, input, 0, input.length);
+      json.add(SCHEMA, input, 0, input.length, null);
     } catch (UnreadableAvro refusal) {
       return;
     }

@@ -20,11 +20,13 @@ public record EpochResult(
    * @param offsets the next offset of each of its partitions
    * @param marks those of the offsets
    * @param failure why it has stopped for good
+   * @param obstacle why one of its partitions waits for now
    */
   public record Reading(
       RelationId source,
       @Nullable RelationId view,
       SortedMap<Integer, Long> offsets,
       SortedMap<Integer, Integer> marks,
-      @Nullable String failure) {}
+      @Nullable String failure,
+      @Nullable String obstacle) {}
 }

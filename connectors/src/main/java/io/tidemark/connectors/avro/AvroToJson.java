@@ -1,8 +1,11 @@
 package io.tidemark.connectors.avro;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.time.ZoneOffset.UTC;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.SqlType.Kind;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -10,19 +13,17 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.DateTimeException;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.LocalTime;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.WeakHashMap;
-import org.apache.avro.LogicalType;
-import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +34,9 @@ import tools.jackson.core.io.SerializedString;
 import tools.jackson.core.json.JsonFactory;
 
 /**
- * Collects Avro values as JSON texts, with logical types spelled as PostgreSQL reads them. It reads
- * the bytes in place, since Avro's own reader allocates whatever length a damaged record claims.
+ * Collects Avro values as JSON texts, with each logical type spelled for the column that it feeds:
+ * a timestamp is a date and time, but stays a number for a {@code bigint}. It reads the bytes in
+ * place, since Avro's own reader allocates whatever length a damaged record claims.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
 public final class AvroToJson {
@@ -42,12 +44,30 @@ public final class AvroToJson {
   private static final int MAX_DEPTH = 100;
   private static final int MAX_BYTES = 32 << 20;
   private static final int MAX_DECIMAL_BYTES = 1024;
+  private static final int MAX_BITS = 1 << 16;
   private static final int MAX_INT_BYTES = 5;
   private static final int MAX_LONG_BYTES = 10;
 
-  private final Map<Schema, SerializedString[]> fieldNames = new WeakHashMap<>();
+  /** The fields of Debezium's envelope that hold a row. */
+  private static final Set<String> ROW_FIELDS = Set.of("before", "after");
+
+  /** A record's field, and the kind of column that it feeds if the record is a row. */
+  private record Field(SerializedString name, Schema schema, Kind column, boolean holdsRow) {}
+
+  private final Map<String, Kind> columns = new HashMap<>();
+  private final Map<String, Kind> columnsIgnoringCase =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final Map<Schema, Field[]> fields = new WeakHashMap<>();
+  private final Map<Schema, LogicalType> logicalTypes = new WeakHashMap<>();
   private Text text = new Text();
   private JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), text);
+
+  public AvroToJson(List<Column> columns) {
+    for (Column column : columns) {
+      this.columns.put(column.name(), column.type().kind());
+      columnsIgnoringCase.putIfAbsent(column.name(), column.type().kind());
+    }
+  }
 
   public int size() {
     return text.size();
@@ -70,11 +90,16 @@ public final class AvroToJson {
     text.write(bytes, start, length);
   }
 
-  /** Adds the value that takes exactly these bytes. */
-  public void add(Schema schema, byte[] bytes, int start, int end) throws UnreadableAvro {
+  /**
+   * Adds the value that takes exactly these bytes.
+   *
+   * @param whole the type of the one column that the value feeds, unless it is a row
+   */
+  public void add(Schema schema, byte[] bytes, int start, int end, @Nullable SqlType whole)
+      throws UnreadableAvro {
     ByteBuffer in = ByteBuffer.wrap(bytes, start, end - start).order(ByteOrder.LITTLE_ENDIAN);
     try {
-      write(schema, in, 0);
+      write(schema, in, 0, whole == null ? Kind.UNKNOWN : whole.kind(), true);
       check(!in.hasRemaining(), "bytes follow its end");
       json.flush();
     } catch (BufferUnderflowException
@@ -90,7 +115,8 @@ public final class AvroToJson {
     }
   }
 
-  private void write(Schema schema, ByteBuffer in, int depth) {
+  /** Writes one value for a kind of column, which is {@code UNKNOWN} if it feeds none directly. */
+  private void write(Schema schema, ByteBuffer in, int depth, Kind column, boolean isRow) {
     check(depth < MAX_DEPTH && text.size() < MAX_BYTES, "it is too deep or too large");
     switch (schema.getType()) {
       case NULL -> json.writeNull();
@@ -99,30 +125,22 @@ public final class AvroToJson {
         check(value == 0 || value == 1, "a boolean is neither 0 nor 1");
         json.writeBoolean(value == 1);
       }
-      case INT -> writeInteger(schema.getLogicalType(), readInt(in));
-      case LONG -> writeInteger(schema.getLogicalType(), readLong(in));
+      case INT -> writeInteger(logicalType(schema), readInt(in), column);
+      case LONG -> writeInteger(logicalType(schema), readLong(in), column);
       case FLOAT -> json.writeNumber(in.getFloat());
-      case DOUBLE -> json.writeNumber(in.getDouble());
+      case DOUBLE -> writeDouble(logicalType(schema), in.getDouble(), column);
       case STRING -> {
         int start = skip(readLong(in), in);
         json.writeUTF8String(in.array(), start, in.position() - start);
       }
-      case BYTES -> writeBytes(schema.getLogicalType(), take(readLong(in), in));
-      case FIXED -> writeBytes(schema.getLogicalType(), take(schema.getFixedSize(), in));
+      case BYTES -> writeBytes(logicalType(schema), take(readLong(in), in), column);
+      case FIXED -> writeBytes(logicalType(schema), take(schema.getFixedSize(), in), column);
       case ENUM -> json.writeString(pick(schema.getEnumSymbols(), in));
-      case UNION -> write(pick(schema.getTypes(), in), in, depth + 1);
-      case RECORD -> {
-        json.writeStartObject();
-        SerializedString[] names = fieldNames.computeIfAbsent(schema, AvroToJson::encodeNames);
-        for (Schema.Field field : schema.getFields()) {
-          json.writeName(names[field.pos()]);
-          write(field.schema(), in, depth + 1);
-        }
-        json.writeEndObject();
-      }
+      case UNION -> write(pick(schema.getTypes(), in), in, depth + 1, column, isRow);
+      case RECORD -> writeRecord(schema, in, depth, isRow);
       case ARRAY -> {
         json.writeStartArray();
-        forEachItem(in, () -> write(schema.getElementType(), in, depth + 1));
+        forEachItem(in, () -> write(schema.getElementType(), in, depth + 1, Kind.UNKNOWN, false));
         json.writeEndArray();
       }
       case MAP -> {
@@ -131,53 +149,141 @@ public final class AvroToJson {
             in,
             () -> {
               json.writeName(readKey(in));
-              write(schema.getValueType(), in, depth + 1);
+              write(schema.getValueType(), in, depth + 1, Kind.UNKNOWN, false);
             });
         json.writeEndObject();
       }
     }
   }
 
-  private static SerializedString[] encodeNames(Schema record) {
+  private void writeRecord(Schema schema, ByteBuffer in, int depth, boolean isRow) {
+    if (logicalTypes.computeIfAbsent(schema, LogicalType::of) instanceof LogicalType.ScaledRecord) {
+      int scale = readInt(in);
+      writeDecimal(take(readLong(in), in), scale);
+      return;
+    }
+    json.writeStartObject();
+    for (Field field : fields.computeIfAbsent(schema, this::fieldsOf)) {
+      json.writeName(field.name);
+      write(
+          field.schema,
+          in,
+          depth + 1,
+          isRow ? field.column : Kind.UNKNOWN,
+          isRow && field.holdsRow);
+    }
+    json.writeEndObject();
+  }
+
+  private Field[] fieldsOf(Schema record) {
     return record.getFields().stream()
-        .map(field -> new SerializedString(field.name()))
-        .toArray(SerializedString[]::new);
+        .map(field -> {
+          String name = field.name();
+          Kind column =
+              columns.getOrDefault(name, columnsIgnoringCase.getOrDefault(name, Kind.UNKNOWN));
+          return new Field(
+              new SerializedString(name), field.schema(), column, ROW_FIELDS.contains(name));
+        })
+        .toArray(Field[]::new);
   }
 
-  private void writeInteger(@Nullable LogicalType type, long value) {
-    Object moment =
-        switch (type == null ? "" : type.getName()) {
-          case "date" -> LocalDate.ofEpochDay(value);
-          case "time-millis" -> LocalTime.MIDNIGHT.plus(value, ChronoUnit.MILLIS);
-          case "time-micros" -> LocalTime.MIDNIGHT.plus(value, ChronoUnit.MICROS);
-          case "timestamp-millis", "local-timestamp-millis" -> Instant.ofEpochMilli(value);
-          case "timestamp-micros", "local-timestamp-micros" ->
-              Instant.EPOCH.plus(value, ChronoUnit.MICROS);
-          case "timestamp-nanos", "local-timestamp-nanos" -> Instant.EPOCH.plusNanos(value);
-          default -> null;
-        };
-    if (moment == null) {
+  private LogicalType logicalType(Schema schema) {
+    return schema.hasProps()
+        ? logicalTypes.computeIfAbsent(schema, LogicalType::of)
+        : LogicalType.PLAIN;
+  }
+
+  private void writeInteger(LogicalType type, long value, Kind column) {
+    if (type instanceof LogicalType.Temporal temporal && !isNumber(column)) {
+      String text = temporal.text(value);
+      boolean moment =
+          column == Kind.DATE || column == Kind.TIMESTAMP || column == Kind.TIMESTAMPTZ;
+      json.writeString(moment ? withEra(text) : text);
+    } else if (!wroteUnknownUnit(type, value, column)) {
       json.writeNumber(value);
-    } else if (moment instanceof Instant instant) {
-      // An instant's own text takes several times as long to make.
-      json.writeString(LocalDateTime.ofInstant(instant, UTC) + "Z");
-    } else {
-      json.writeString(moment.toString());
     }
   }
 
-  private void writeBytes(@Nullable LogicalType type, byte[] bytes) {
-    if (type instanceof LogicalTypes.Decimal decimal) {
-      check(
-          bytes.length <= MAX_DECIMAL_BYTES && decimal.getScale() <= MAX_DECIMAL_BYTES,
-          "a decimal is too long");
-      json.writeNumber(new BigDecimal(new BigInteger(bytes), decimal.getScale()).toPlainString());
-    } else if (type instanceof LogicalTypes.Uuid) {
-      ByteBuffer halves = ByteBuffer.wrap(bytes);
-      json.writeString(new UUID(halves.getLong(), halves.getLong()).toString());
-    } else {
-      json.writeString("\\x" + HexFormat.of().formatHex(bytes));
+  /** Debezium before 0.10 wrote durations as doubles. */
+  private void writeDouble(LogicalType type, double value, Kind column) {
+    if (type instanceof LogicalType.Elapsed && !isNumber(column) && Math.abs(value) < 0x1p63) {
+      writeInteger(type, Math.round(value), column);
+    } else if (!wroteUnknownUnit(type, value, column)) {
+      json.writeNumber(value);
     }
+  }
+
+  /** Writes a text that an interval refuses, since it would read the bare number as seconds. */
+  private boolean wroteUnknownUnit(LogicalType type, Number value, Kind column) {
+    if (column == Kind.INTERVAL && type instanceof LogicalType.Unknown(String name)) {
+      json.writeString(value + " (in the unit of " + name + ", which is not known)");
+      return true;
+    }
+    return false;
+  }
+
+  /** Rewrites a year that ISO 8601 gives a sign, or calls 0, as PostgreSQL reads it. */
+  private static String withEra(String iso) {
+    if (iso.charAt(0) == '+') {
+      return iso.substring(1);
+    }
+    int dash = iso.startsWith("0000") || iso.charAt(0) == '-' ? iso.indexOf('-', 1) : -1;
+    return dash < 0
+        ? iso
+        : String.format(
+            Locale.ROOT, "%04d%s BC", 1 - Long.parseLong(iso, 0, dash, 10), iso.substring(dash));
+  }
+
+  private static boolean isNumber(Kind column) {
+    return switch (column) {
+      case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC -> true;
+      default -> false;
+    };
+  }
+
+  private void writeBytes(LogicalType type, byte[] bytes, Kind column) {
+    switch (column == Kind.BYTEA ? LogicalType.PLAIN : type) {
+      case LogicalType.Decimal(int scale) -> writeDecimal(bytes, scale);
+      case LogicalType.ScaledBytes _ -> {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        writeDecimal(take(readLong(in), in), readInt(in));
+      }
+      case LogicalType.Uuid _ -> {
+        ByteBuffer halves = ByteBuffer.wrap(bytes);
+        json.writeString(new UUID(halves.getLong(), halves.getLong()).toString());
+      }
+      case LogicalType.CalendarDuration _ -> {
+        ByteBuffer in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        json.writeString(
+            Integer.toUnsignedString(in.getInt())
+                + " mons "
+                + Integer.toUnsignedString(in.getInt())
+                + " days "
+                + new LogicalType.Elapsed(MILLISECONDS).text(Integer.toUnsignedLong(in.getInt())));
+      }
+      case LogicalType.Bits(int length) -> writeBits(BitSet.valueOf(bytes), length, column);
+      default -> json.writeString("\\x" + HexFormat.of().formatHex(bytes));
+    }
+  }
+
+  private void writeBits(BitSet bits, int declaredLength, Kind column) {
+    // A varying string with no limit declares the largest int.
+    int length =
+        declaredLength < MAX_BITS ? Math.max(declaredLength, bits.length()) : bits.length();
+    check(length < MAX_BITS, "a string of bits is too long");
+    StringBuilder digits = new StringBuilder();
+    for (int bit = Math.max(length, 1) - 1; bit >= 0; bit--) {
+      digits.append(bits.get(bit) ? '1' : '0');
+    }
+    String text = digits.toString();
+    json.writeString(isNumber(column) ? new BigInteger(text, 2).toString() : text);
+  }
+
+  private void writeDecimal(byte[] digits, int scale) {
+    check(
+        digits.length <= MAX_DECIMAL_BYTES && Math.abs((long) scale) <= MAX_DECIMAL_BYTES,
+        "a decimal is too long");
+    json.writeNumber(new BigDecimal(new BigInteger(digits), scale).toPlainString());
   }
 
   private static void forEachItem(ByteBuffer in, Runnable item) {

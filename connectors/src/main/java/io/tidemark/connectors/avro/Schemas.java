@@ -10,12 +10,11 @@ import java.util.concurrent.Future;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * The schemas that one reader has met. A record names its own in a header: a zero, and an id of
- * four bytes. Only the registry's own word makes a record unreadable. While it is silent, records
- * wait.
+ * four bytes. Records wait until the registry has given their schema. They wait also while it
+ * denies having one, since it says the same to a login that has lost its rights.
  */
 public final class Schemas {
   public static final int HEADER_BYTES = 1 + Integer.BYTES;
@@ -28,9 +27,17 @@ public final class Schemas {
 
   private static final long DENIAL_LIFE_NANOS = Duration.ofMinutes(1).toNanos();
 
+  /** A partition that has moved to another reader does not ask again. */
+  private static final long OBSTACLE_LIFE_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final Registry registry;
   private final Clock clock;
   private final LinkedHashMap<Integer, Entry> byId = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** The last schema that a record waited for in vain, and when. */
+  private @Nullable Entry obstacle;
+
+  private long obstacleNanos;
 
   public Schemas(Registry registry, Clock clock) {
     this.registry = registry;
@@ -40,6 +47,13 @@ public final class Schemas {
   /** Returns whether {@link #of} has an answer for these bytes, and otherwise sees to one. */
   public boolean isSettled(byte[] bytes, int start, int length) {
     return !hasHeader(bytes, start, length) || entry(bytes, start).isSettled();
+  }
+
+  /** Returns why some record waits, if the registry has failed to give its schema. */
+  public Optional<String> obstacle() {
+    return obstacle != null && clock.nanos() - obstacleNanos < OBSTACLE_LIFE_NANOS
+        ? Optional.ofNullable(obstacle.trouble)
+        : Optional.empty();
   }
 
   /** Returns the schema of bytes that are settled. */
@@ -70,8 +84,14 @@ public final class Schemas {
   private final class Entry {
     private final int id;
     private @Nullable Schema schema;
+
+    /** Why its records are rejected. */
     private @Nullable String problem;
-    private @Nullable CompletableFuture<Optional<JsonNode>> answer;
+
+    /** Why its records wait. */
+    private @Nullable String trouble;
+
+    private @Nullable CompletableFuture<Registry.Texts> answer;
     private long askAtNanos = clock.nanos();
     private int denials;
 
@@ -87,27 +107,44 @@ public final class Schemas {
         problem = null;
         answer = registry.schema(id);
       } else if (answer != null && answer.isDone()) {
+        trouble = null;
         if (answer.state() == Future.State.SUCCESS) {
-          answer.resultNow().ifPresentOrElse(this::parse, this::deny);
+          parse(answer.resultNow());
+        } else {
+          fail(answer.exceptionNow());
         }
         answer = null;
         askAtNanos = clock.nanos() + (problem == null ? RETRY_NANOS : DENIAL_LIFE_NANOS);
       }
+      if (trouble != null) {
+        obstacle = this;
+        obstacleNanos = clock.nanos();
+      }
       return schema != null || problem != null;
     }
 
-    private void deny() {
-      if (++denials >= DENIALS_BELIEVED) {
+    private void fail(Throwable failure) {
+      if (!(failure instanceof Registry.NotFound)) {
+        trouble = "it waits for schema %d, and %s".formatted(id, registry.trouble(failure));
+      } else if (!registry.rejectsUnknown()) {
+        trouble =
+            ("it waits for schema %d, which the registry lacks or hides from this login (error 40403); "
+                    + "the option unknown_schema = 'reject' rejects such events instead")
+                .formatted(id);
+      } else if (++denials >= DENIALS_BELIEVED) {
         problem = "is not in the registry";
       }
     }
 
-    private void parse(JsonNode found) {
+    private void parse(Registry.Texts texts) {
+      if (!texts.format().equals("AVRO")) {
+        problem = "is not an Avro schema, but of the type " + texts.format();
+        return;
+      }
+      Schema.Parser parser =
+          new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
       try {
-        schema =
-            new Schema.Parser(NameValidator.NO_VALIDATION)
-                .setValidateDefaults(false)
-                .parse(found.path("schema").asString(""));
+        schema = texts.inOrder().stream().map(parser::parse).toList().getLast();
       } catch (RuntimeException e) {
         problem = "is not an Avro schema: " + e.getMessage();
       }

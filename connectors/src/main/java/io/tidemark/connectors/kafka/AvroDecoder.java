@@ -7,8 +7,13 @@ import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.connectors.avro.Schemas;
 import io.tidemark.connectors.avro.UnreadableAvro;
 import io.tidemark.types.Batch;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites Avro records as JSON for another decoder, so that both formats follow one set of rules.
@@ -19,10 +24,21 @@ final class AvroDecoder implements RecordDecoder {
   private final Schemas schemas;
   private final boolean avroKeys;
   private final RecordDecoder json;
-  private final AvroToJson text = new AvroToJson();
+  private final AvroToJson text;
+
+  /** The type of the column that a key of one value feeds. */
+  private final @Nullable SqlType keyType;
+
   private final RecordCursor rewritten = new RecordCursor();
 
-  AvroDecoder(Schemas schemas, boolean avroKeys, RecordDecoder json) {
+  AvroDecoder(
+      Schemas schemas,
+      List<Column> columns,
+      boolean avroKeys,
+      @Nullable SqlType keyType,
+      RecordDecoder json) {
+    text = new AvroToJson(columns);
+    this.keyType = keyType;
     this.schemas = schemas;
     this.avroKeys = avroKeys;
     this.json = json;
@@ -35,14 +51,21 @@ final class AvroDecoder implements RecordDecoder {
   }
 
   @Override
+  public Optional<String> obstacle() {
+    return schemas.obstacle();
+  }
+
+  @Override
   public void add(int partition, RecordCursor record, SourceReader.Sink sink) {
     String part = "the record's key: ";
     try {
       rewritten.keyStart = text.size();
-      rewritten.keyLength = rewrite(avroKeys, record.bytes, record.keyStart, record.keyLength);
+      rewritten.keyLength =
+          rewrite(avroKeys, keyType, record.bytes, record.keyStart, record.keyLength);
       part = "";
       rewritten.valueStart = text.size();
-      rewritten.valueLength = rewrite(true, record.bytes, record.valueStart, record.valueLength);
+      rewritten.valueLength =
+          rewrite(true, null, record.bytes, record.valueStart, record.valueLength);
     } catch (UnreadableAvro e) {
       settle(partition, record, sink);
       String hex = "\\x" + HexFormat.of().formatHex(record.copyOfValue());
@@ -70,14 +93,19 @@ final class AvroDecoder implements RecordDecoder {
   }
 
   /** Returns the new length, which stays negative for a part that the record lacks. */
-  private int rewrite(boolean avro, byte[] bytes, int start, int length) throws UnreadableAvro {
+  private int rewrite(boolean avro, @Nullable SqlType whole, byte[] bytes, int start, int length)
+      throws UnreadableAvro {
     if (length < 0) {
       return length;
     }
     int before = text.size();
     if (avro) {
       text.add(
-          schemas.of(bytes, start, length), bytes, start + Schemas.HEADER_BYTES, start + length);
+          schemas.of(bytes, start, length),
+          bytes,
+          start + Schemas.HEADER_BYTES,
+          start + length,
+          whole);
     } else {
       text.addAsItIs(bytes, start, length);
     }

@@ -125,6 +125,11 @@ final class KafkaReader implements SourceReader {
   }
 
   @Override
+  public Optional<String> obstacle() {
+    return decoder.obstacle();
+  }
+
+  @Override
   public void close() {
     fetcher.close();
   }

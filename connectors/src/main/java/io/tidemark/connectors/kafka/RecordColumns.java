@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -91,6 +92,11 @@ final class RecordColumns implements RecordDecoder {
   @Override
   public boolean isReadyFor(RecordCursor record) {
     return fields.isReadyFor(record);
+  }
+
+  @Override
+  public Optional<String> obstacle() {
+    return fields.obstacle();
   }
 
   @Override

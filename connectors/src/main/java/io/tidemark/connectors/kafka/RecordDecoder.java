@@ -4,6 +4,7 @@ import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.json.Events;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.types.Batch;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Collects records as rows. A record is added whole or not at all. */
@@ -11,6 +12,11 @@ interface RecordDecoder {
   /** Returns whether the record can be added now. If not, its partition waits, and asks again. */
   default boolean isReadyFor(RecordCursor record) {
     return true;
+  }
+
+  /** Returns why a record is not ready, if that is more than a moment's wait. */
+  default Optional<String> obstacle() {
+    return Optional.empty();
   }
 
   /** Adds or rejects the record, at the latest in the next {@link #settle}. */

@@ -9,6 +9,7 @@ import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +58,8 @@ final class RecordFormat {
             ? new RecordDecoder.Appending(new JsonDecoder(read, wantedFields))
             : new UpsertDecoder(read, primaryKey);
     if (registry != null) {
-      decoder = new AvroDecoder(new Schemas(registry, clock), avroKeys, decoder);
+      SqlType keyType = primaryKey.size() == 1 ? read.get(primaryKey.getFirst()).type() : null;
+      decoder = new AvroDecoder(new Schemas(registry, clock), read, avroKeys, keyType, decoder);
     }
     return parts.isEmpty() ? decoder : new RecordColumns(columns, parts, decoder);
   }

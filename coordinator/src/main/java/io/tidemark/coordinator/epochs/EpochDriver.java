@@ -297,6 +297,7 @@ public final class EpochDriver {
     long stagesNanos = (proposedNanos - epoch.closedNanos) * 3 / 4;
     intervalNanos = Math.min(tempo.longestEpoch().toNanos(), (intervalNanos + stagesNanos) / 2);
     summary.readings().forEach(reading -> reportFailure(epoch.planned.catalog(), reading));
+    watch.noteObstacles(summary.readings());
     builds.review(epoch.planned.catalog(), next);
     return true;
   }

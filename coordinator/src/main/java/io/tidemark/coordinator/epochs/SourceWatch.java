@@ -6,6 +6,7 @@ import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.protocol.EpochResult;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's view of what the sources' logs hold. */
@@ -24,6 +26,7 @@ public final class SourceWatch implements AutoCloseable {
   private final Clock clock;
   private final Connectors connectors;
   private final SortedMap<RelationId, Watched> watched = new TreeMap<>();
+  private final SortedMap<RelationId, String> obstacles = new TreeMap<>();
 
   private record Watched(
       Map<String, String> options, SourceMonitor monitor, long sinceNanos, LogEnds ends) {}
@@ -78,12 +81,28 @@ public final class SourceWatch implements AutoCloseable {
     return entry == null ? OptionalLong.empty() : entry.ends.reach(identity, offsets);
   }
 
-  /** Returns whether the source has not answered although it has had the time to. */
+  /** Takes from an epoch's readings which sources wait although their logs answer. */
+  void noteObstacles(Stream<EpochResult.Reading> readings) {
+    obstacles.clear();
+    readings.forEach(reading -> {
+      if (reading.obstacle() != null) {
+        obstacles.putIfAbsent(reading.source(), reading.obstacle());
+      }
+    });
+  }
+
+  /** Returns why one of the source's readers waits, if one does. */
+  public @Nullable String obstacle(RelationId source) {
+    return obstacles.get(source);
+  }
+
+  /** Returns whether a reader is held up, or the source has had time to answer and has not. */
   boolean isUnreachable(RelationId source) {
     Watched entry = watched.get(source);
-    return entry != null
-        && found(source) == null
-        && clock.nanos() - entry.sinceNanos > FIRST_ANSWER.toNanos();
+    return obstacles.containsKey(source)
+        || (entry != null
+            && found(source) == null
+            && clock.nanos() - entry.sinceNanos > FIRST_ANSWER.toNanos());
   }
 
   @Override

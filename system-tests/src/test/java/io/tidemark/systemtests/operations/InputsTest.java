@@ -126,7 +126,7 @@ class InputsTest {
     create(
         "sales",
         "id BIGINT, place BIGINT, price NUMERIC(12, 2), at TIMESTAMPTZ, day DATE, kind TEXT, tags TEXT, note TEXT",
-        avro() + ", offset_column = 'place'");
+        avro() + ", offset_column = 'place', unknown_schema = 'reject'");
     byte[] sale =
         registry.encode(
             SALE,

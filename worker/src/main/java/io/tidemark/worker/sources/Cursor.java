@@ -124,6 +124,10 @@ final class Cursor implements AutoCloseable {
     return reader == null ? null : reader.failure().orElse(null);
   }
 
+  @Nullable String obstacle() {
+    return reader == null ? null : reader.obstacle().orElse(null);
+  }
+
   /** Lets go of the reader and keeps the positions. The next poll opens another. */
   @Override
   public void close() {

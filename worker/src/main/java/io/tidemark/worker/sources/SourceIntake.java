@@ -173,7 +173,7 @@ final class SourceIntake implements AutoCloseable {
 
   private EpochResult.Reading reading(@Nullable RelationId view, Cursor cursor) {
     return new EpochResult.Reading(
-        source.id(), view, cursor.positions(), cursor.marks(), cursor.failure());
+        source.id(), view, cursor.positions(), cursor.marks(), cursor.failure(), cursor.obstacle());
   }
 
   private boolean isAnyReplayClose() {

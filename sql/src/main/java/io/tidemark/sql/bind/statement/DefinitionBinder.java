@@ -36,7 +36,7 @@ final class DefinitionBinder {
 
   /** Those that say how to reach a source's events, and not which they are or what they mean. */
   private static final Pattern CONNECTION_OPTION =
-      Pattern.compile("brokers|security_protocol|(sasl|ssl)_.*|registry.*");
+      Pattern.compile("brokers|security_protocol|(sasl|ssl)_.*|registry.*|unknown_schema");
 
   private DefinitionBinder() {}
 
