@@ -3,8 +3,8 @@
 The log, snapshots, receipts and backups' manifests were CBOR with whatever names the Java records had. Renaming `Rel.Join`
 or a component would have made a released cluster unreadable, and no test said so before a cluster failed to open.
 
-**Today:** the bytes are still CBOR. Their names are listed in `system-tests/stored-format/schema.txt`, and annotations tie
-Java's names to them. `StoredFormatTest` compares the code with that file by structure, and writes back the bytes of each release.
+**Today:** the bytes are still CBOR. Their names are listed in `system-tests/stored-format/schema.txt`, and a renamed class,
+component or constant keeps its stored name in an annotation. `StoredFormatTest` compares the code with that file by structure, and writes back the bytes of each release.
 
 ## Options
 
@@ -12,7 +12,7 @@ Java's names to them. `StoredFormatTest` compares the code with that file by str
 | --- | --- | --- |
 | Protocol Buffers | A well-known schema language | About 90 stored records, with all of `Rel` and `Expr`, would each need a message and two conversions. The CBOR reader would stay for ever as the migration. |
 | Bind components to the schema by position | No annotations, and any rename is free | Swapping two `long` components, or inserting a constant, would change the meaning in silence. |
-| Jackson's annotations, a checked-in schema and expected bytes | No migration, since no byte changes | Names take room in every record. Chosen. |
+| Jackson's annotations, a checked-in schema and expected bytes | No migration, since no byte changes | A rename needs an annotation, and the test fails until it has one. Chosen. |
 
 None was timed: the log takes a few records a second.
 
