@@ -2,6 +2,7 @@ package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.Exprs;
@@ -101,6 +102,10 @@ final class Engine {
 
   Engine create(String script) {
     return adopt(Sql.create(catalog, script));
+  }
+
+  Engine create(String script, Zone zone) {
+    return adopt(Sql.create(catalog, script, zone));
   }
 
   Engine drop(String name) {

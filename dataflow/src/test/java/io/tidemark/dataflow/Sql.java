@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
@@ -14,9 +15,13 @@ final class Sql {
   private Sql() {}
 
   static Catalog create(Catalog catalog, String script) {
+    return create(catalog, script, Zone.UTC);
+  }
+
+  static Catalog create(Catalog catalog, String script, Zone zone) {
     Catalog current = catalog;
     for (ParsedStatement statement : ParsedStatement.parseAll(script)) {
-      Statement.Create create = (Statement.Create) statement.bind(current, List.of()).statement();
+      Statement.Create create = (Statement.Create) statement.bind(current, List.of(), zone).statement();
       List<Relation> relations = new ArrayList<>(current.userRelations());
       relations.add(withId(create.relation(), new RelationId(current.nextId())));
       current = new Catalog(current.version() + 1, current.nextId() + 1, relations);

@@ -3,6 +3,8 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
+import io.tidemark.types.text.Zone;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -71,6 +73,56 @@ class TimeFilterTest {
         compareBuiltViews();
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2027-03-13T00:00:00Z", "2027-11-06T00:00:00Z"})
+  void localDaysAreFollowedWhenTheClocksChange(String start) {
+    List<String> conditions =
+        List.of(
+            "ts::date = current_date",
+            "ts >= current_date - 1",
+            "ts >= date_trunc('day', now()) - INTERVAL '1 day'",
+            "ts < date_trunc('day', now()) - INTERVAL '1 month -29 days'",
+            "ts >= date_trunc('hour', now())",
+            "ts >= date_trunc('day', now() AT TIME ZONE 'Cuba') AT TIME ZONE 'Cuba'");
+    Instant first = Instant.parse(start);
+    engine.at(first);
+    for (int i = 0; i < conditions.size(); i++) {
+      viewInNewYork("v" + i, conditions.get(i));
+    }
+    for (int step = -120; step < 150; step++) {
+      engine.insert("bag", "0," + first.plus(Duration.ofMinutes(30L * step)) + ",");
+    }
+    engine.commit();
+    for (int step = 0; step < 150; step++) {
+      engine.at(first.plus(Duration.ofMinutes(30L * step))).step();
+      compareBuiltViews();
+    }
+  }
+
+  @Test
+  void aLimitOnLocalTimeStandsStillWhileAnHourIsRepeated() {
+    Instant change = Instant.parse("2027-11-07T06:00:00Z");
+    engine.at(change.minus(Duration.ofHours(2)));
+    viewInNewYork("v", "ts > now() - INTERVAL '1 day'");
+    // From 00:15 to 03:45 on the day before.
+    for (int step = 0; step < 8; step++) {
+      engine.insert("bag", "0," + change.plus(Duration.ofMinutes(30L * step - 1545)) + ",");
+    }
+    engine.commit();
+    List<Integer> counts = new ArrayList<>();
+    for (int step = -4; step <= 5; step++) {
+      engine.at(change.plus(Duration.ofMinutes(30L * step))).step();
+      counts.add(engine.rows((Relation.View) engine.relation("v")).size());
+    }
+    assertThat(counts).containsExactly(8, 7, 6, 5, 4, 4, 4, 3, 2, 1);
+  }
+
+  private void viewInNewYork(String name, String condition) {
+    engine.create(
+        "CREATE MATERIALIZED VIEW %s AS SELECT ts FROM bag WHERE %s".formatted(name, condition),
+        Zone.named("America/New_York"));
   }
 
   private static Instant nearby(Instant time, Random random) {

@@ -8,7 +8,7 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Rewrites the dates whose month is a word, and explains why those in other orders are refused. */
+/** Rewrites the rarer spellings of dates, and explains why those with the year last are refused. */
 final class DateSpellings {
   private static final String WEEKDAY = "(?i)(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,?\\s+)?";
   private static final String REST = "(?<year>\\d{4}),?(?<rest>\\s.*|)";
@@ -18,13 +18,20 @@ final class DateSpellings {
           Pattern.compile(WEEKDAY + "(?<month>[a-z]{3,9}) (?<day>\\d\\d?),? " + REST));
   private static final Pattern YEAR_LAST = Pattern.compile("\\d\\d?[-/.]\\d\\d?[-/.]\\d{2,4}\\b.*");
 
+  private static final Pattern WITHOUT_COLONS =
+      Pattern.compile("((?:\\d{8}|\\d{4}-\\d\\d-\\d\\d)[Tt ])(\\d\\d)(\\d\\d)(\\d\\d)?([^\\d:].*|)");
+
   private DateSpellings() {}
 
   /**
-   * Returns text such as {@code Fri, 01 Mar 2024 12:00} with the year first, and other text as it
-   * is.
+   * Returns text such as {@code Fri, 01 Mar 2024 12:00} with the year first, {@code 20240301T1200}
+   * with colons, and other text as it is.
    */
-  static String yearFirst(String text) {
+  static String usual(String text) {
+    Matcher basic = WITHOUT_COLONS.matcher(text);
+    if (basic.matches()) {
+      return basic.replaceFirst(basic.group(4) == null ? "$1$2:$3$5" : "$1$2:$3:$4$5");
+    }
     if (YEAR_LAST.matcher(text).matches()) {
       throw new SqlException(
           SqlState.INVALID_DATETIME_FORMAT,

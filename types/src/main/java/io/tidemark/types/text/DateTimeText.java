@@ -67,7 +67,7 @@ final class DateTimeText {
       throw SqlException.unsupported("the date or time '" + word + "'");
     }
     Matcher parts = GENERAL.matcher(text.trim());
-    if (!parts.matches() && !parts.reset(DateSpellings.yearFirst(text.trim())).matches()) {
+    if (!parts.matches() && !parts.reset(DateSpellings.usual(text.trim())).matches()) {
       throw TextFormat.invalid(SqlState.INVALID_DATETIME_FORMAT, type, text);
     }
     try {
