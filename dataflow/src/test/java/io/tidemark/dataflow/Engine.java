@@ -2,7 +2,6 @@ package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.Exprs;
@@ -22,6 +21,7 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
+import io.tidemark.types.text.Zone;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,12 +1,12 @@
 package io.tidemark.dataflow;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.text.Zone;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,7 +21,8 @@ final class Sql {
   static Catalog create(Catalog catalog, String script, Zone zone) {
     Catalog current = catalog;
     for (ParsedStatement statement : ParsedStatement.parseAll(script)) {
-      Statement.Create create = (Statement.Create) statement.bind(current, List.of(), zone).statement();
+      Statement.Create create =
+          (Statement.Create) statement.bind(current, List.of(), zone).statement();
       List<Relation> relations = new ArrayList<>(current.userRelations());
       relations.add(withId(create.relation(), new RelationId(current.nextId())));
       current = new Catalog(current.version() + 1, current.nextId() + 1, relations);

@@ -3,13 +3,13 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.ArrayList;
-import io.tidemark.types.text.Zone;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.text.Zone;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;

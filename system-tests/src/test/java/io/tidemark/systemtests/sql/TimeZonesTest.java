@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.testkit.Commands;
+import io.tidemark.testkit.LocalCluster;
 import io.tidemark.testkit.PostgresServer;
 import java.io.IOException;
 import java.io.InputStream;
@@ -239,7 +240,8 @@ class TimeZonesTest {
   }
 
   @Test
-  void aViewKeepsItsZoneThroughAReplacementUnderItAndARestart() throws SQLException {
+  void aViewKeepsItsZoneThroughAReplacementUnderItARestartAndABackup(@TempDir Path dir)
+      throws SQLException {
     try (Connection tokyo = connectFrom("Asia/Tokyo", servers.cluster().jdbcUrl(0));
         Connection denver = connectFrom("America/Denver", servers.cluster().jdbcUrl(1))) {
       run(
@@ -261,7 +263,21 @@ class TimeZonesTest {
     }
     servers.cluster().down();
     servers.cluster().restart();
-    try (Connection denver = connectFrom("America/Denver", servers.cluster().jdbcUrl(2))) {
+    Path backup = dir.resolve("backup");
+    Commands.run(
+            Commands.tidemark(
+                "backup", "--gateway=" + servers.cluster().sqlPort(0), "--dir=" + backup))
+        .checkedOutput();
+    checkKeptZones(servers.cluster());
+    try (LocalCluster restored =
+        LocalCluster.start(
+            dir.resolve("restored"), LocalCluster.Options.SMALL, Map.of(), "--restore=" + backup)) {
+      checkKeptZones(restored);
+    }
+  }
+
+  private static void checkKeptZones(LocalCluster cluster) throws SQLException {
+    try (Connection denver = connectFrom("America/Denver", cluster.jdbcUrl(2))) {
       run(denver, "insert into orders values ('2024-02-29 09:00'), (now())");
       assertThat(lines(denver, "select * from days where d < '2025-01-01'"))
           .containsExactly("[DATE, INT8]", "[2024-03-01, 2]");

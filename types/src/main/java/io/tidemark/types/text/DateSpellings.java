@@ -19,7 +19,8 @@ final class DateSpellings {
   private static final Pattern YEAR_LAST = Pattern.compile("\\d\\d?[-/.]\\d\\d?[-/.]\\d{2,4}\\b.*");
 
   private static final Pattern WITHOUT_COLONS =
-      Pattern.compile("((?:\\d{8}|\\d{4}-\\d\\d-\\d\\d)[Tt ])(\\d\\d)(\\d\\d)(\\d\\d)?([^\\d:].*|)");
+      Pattern.compile(
+          "((?:\\d{8}|\\d{4}-\\d\\d-\\d\\d)[Tt ])(\\d\\d)(\\d\\d)(\\d\\d)?([^\\d:].*|)");
 
   private DateSpellings() {}
 
