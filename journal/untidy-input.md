@@ -22,4 +22,5 @@ The five that remain are valid data that only a person can tell from a mistake: 
 (which is how `COPY TO` writes NULLs), and spaces around text.
 
 Of 52 variants of a JSON event, none is misread. The reader now also skips a byte-order mark. `12000.0` in an integer column
-stays an error that names the column, as in PostgreSQL.
+was first kept an error. It is now read, since JSON has one kind of number and PostgreSQL's cast from `jsonb` takes it.
+Those variants had no [wrappers](wrapped-events.md), which were misread.

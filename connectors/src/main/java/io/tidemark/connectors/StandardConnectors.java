@@ -10,6 +10,7 @@ import io.tidemark.runtime.Platform;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -43,13 +44,13 @@ public final class StandardConnectors implements Connectors {
   private static SourceType typeOf(Relation.Source source) {
     SourceOptions options = new SourceOptions(source.options());
     String envelope = options.optionalText("envelope").orElse("none");
-    if (!envelope.equals("none") && !envelope.equals("upsert")) {
+    if (!List.of("none", "upsert", "debezium").contains(envelope)) {
       throw SqlException.unsupported("a source with envelope = '" + envelope + "'");
     }
-    if (envelope.equals("upsert") != Upserts.feed(source)) {
+    if (envelope.equals("none") == Upserts.feed(source)) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
-          "a source needs both a PRIMARY KEY and envelope = 'upsert', or neither");
+          "a source needs both a PRIMARY KEY and envelope = 'upsert' or 'debezium', or neither");
     }
     SourceType type =
         switch (options.text("connector")) {

@@ -38,7 +38,8 @@ class StandardConnectorsTest {
   @Test
   void otherFormatsAndEnvelopesAreNotSupported() {
     assertThat(errorOf(KAFKA + " format=protobuf")).contains("0A000", "protobuf");
-    assertThat(errorOf(KAFKA + " envelope=debezium")).contains("0A000", "debezium");
+    assertThat(errorOf(KAFKA + " envelope=maxwell")).contains("0A000", "maxwell");
+    assertThat(errorOf(KAFKA + " envelope=debezium")).contains("22023", "PRIMARY KEY");
     assertThat(errorOf(KAFKA + " envelope=upsert")).contains("22023", "PRIMARY KEY");
   }
 

@@ -8,23 +8,43 @@ import java.util.TreeMap;
 
 /** Finds the column that a JSON field belongs to: by its exact name, or else ignoring case. */
 final class ColumnNames {
-  /** A field's column. The column is negative for a field that the source does not have. */
-  record Match(int column, boolean exact) {}
+  /**
+   * A field's column. The column is negative for a field that the source does not have.
+   *
+   * @param signs what the name says about an event that has it, as bits of {@link Wrappers}
+   */
+  record Match(int column, boolean exact, int signs) {}
 
-  private static final Match UNKNOWN = new Match(-1, false);
-
+  private final Match unknown;
   private final Map<String, Match> exact = new HashMap<>();
   private final Map<String, Match> folded = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   ColumnNames(List<Column> columns) {
+    this(columns, List.of());
+  }
+
+  /** A wrapper may repeat the key, so the key's columns are no sign of a row if it has others. */
+  ColumnNames(List<Column> columns, List<Integer> primaryKey) {
+    unknown = new Match(-1, false, columns.isEmpty() ? Wrappers.ROW : Wrappers.ANY);
     for (int i = 0; i < columns.size(); i++) {
-      exact.put(columns.get(i).name(), new Match(i, true));
-      folded.putIfAbsent(columns.get(i).name(), new Match(i, false));
+      String name = columns.get(i).name();
+      boolean ofRow = !primaryKey.contains(i) || primaryKey.size() == columns.size();
+      int signs = (ofRow ? Wrappers.ROW : Wrappers.ANY) | (Wrappers.signsOf(name) & Wrappers.LABEL);
+      exact.put(name, new Match(i, true, signs));
+      folded.putIfAbsent(name, new Match(i, false, signs));
+    }
+    for (String name : Wrappers.NAMES) {
+      if (!folded.containsKey(name)) {
+        exact.put(name, new Match(-1, false, unknown.signs | Wrappers.signsOf(name)));
+      }
+    }
+    if (!primaryKey.isEmpty() && !folded.containsKey(Wrappers.DELETED_FIELD)) {
+      exact.put(Wrappers.DELETED_FIELD, new Match(-1, false, Wrappers.ANY | Wrappers.MAY_DELETE));
     }
   }
 
   Match find(String fieldName) {
     Match match = exact.get(fieldName);
-    return match != null ? match : folded.getOrDefault(fieldName, UNKNOWN);
+    return match != null ? match : folded.getOrDefault(fieldName, unknown);
   }
 }

@@ -6,7 +6,6 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
-import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.text.Utf8;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +25,16 @@ sealed class FieldReader
   /** Null if the value is only checked, as text. */
   private final @Nullable Vector column;
 
+  private final ValueParser values;
   private final Tokens tokens = new Tokens();
   private final Unescaper unescaper = new Unescaper();
 
   FieldReader(Lead lead, SqlType type, @Nullable Vector column) {
+    this(lead, type, column, ValueParser.DEFAULT);
+  }
+
+  FieldReader(Lead lead, SqlType type, @Nullable Vector column, ValueParser values) {
+    this.values = values;
     this.lead = lead;
     this.type = type;
     this.column = column;
@@ -37,12 +42,12 @@ sealed class FieldReader
     sureBytes = !text ? -1 : type.precision() == SqlType.ANY ? Integer.MAX_VALUE : type.precision();
   }
 
-  static FieldReader of(Lead lead, SqlType type, Vector column) {
+  static FieldReader of(Lead lead, SqlType type, Vector column, ValueParser values) {
     return switch (type.kind()) {
       case INTEGER, BIGINT -> new IntegerReader(lead, type, column);
       case NUMERIC -> new NumericReader(lead, type, column);
       case TEXT, VARCHAR -> new TextReader(lead, type, column);
-      case TIMESTAMP, TIMESTAMPTZ -> new TimestampReader(lead, type, column);
+      case TIMESTAMP, TIMESTAMPTZ -> new TimestampReader(lead, type, column, values);
       default -> new FieldReader(lead, type, column);
     };
   }
@@ -109,7 +114,7 @@ sealed class FieldReader
       strings.add(text, from, length);
     } else if (column != null) {
       try {
-        TextFormat.parse(type, text, from, length, column);
+        values.parse(type, text, from, length, column);
       } catch (SqlException _) {
         return false;
       }

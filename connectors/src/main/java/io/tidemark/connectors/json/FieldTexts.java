@@ -13,6 +13,9 @@ final class FieldTexts {
 
   final int[] ends;
 
+  /** Those of all the fields, as {@link Wrappers} defines them. */
+  int signs;
+
   /** The last event in which each column's exact name occurred. */
   private final long[] namedExactlyIn;
 
@@ -26,6 +29,7 @@ final class FieldTexts {
 
   void clear() {
     Arrays.fill(starts, NULL);
+    signs = 0;
     event++;
   }
 

@@ -46,10 +46,13 @@ final class GeneralParser {
     }
     try (JsonParser parser = open(event)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
-        return "the event is not a JSON object";
+        return parser.currentToken() == JsonToken.VALUE_NULL && parser.nextToken() == null
+            ? JsonDecoder.NULL_EVENT
+            : "the event is not a JSON object";
       }
       for (String name; (name = parser.nextName()) != null; ) {
         ColumnNames.Match match = names.find(name);
+        texts.signs |= match.signs();
         JsonToken token = parser.nextToken();
         if (match.column() < 0 || token == JsonToken.VALUE_NULL) {
           parser.skipChildren();

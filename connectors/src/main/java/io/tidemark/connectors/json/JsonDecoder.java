@@ -1,5 +1,6 @@
 package io.tidemark.connectors.json;
 
+import io.tidemark.connectors.json.JsonValue.Member;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
@@ -17,6 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects JSON events as rows. An event is added whole or not at all. */
 public final class JsonDecoder {
+  /** The reason for an event that is JSON's {@code null}, or an upsert marked as a delete. */
+  public static final String NULL_EVENT = "the event is not a JSON object but null";
+
+  static final String NOT_JSON_AFTER_HEADER =
+      "the event is not JSON, and starts with a zero as one from a schema registry does: read Avro"
+          + " with format = 'avro'";
+
   /** How a column's text may be converted more cheaply than by {@link TextFormat}. */
   private enum Shortcut {
     INTEGER,
@@ -33,22 +41,35 @@ public final class JsonDecoder {
   private final GeneralParser parser;
   private final FieldTexts texts;
   private final ShapeLearner shapes;
+  private final ValueParser values;
+  private final Wrappers wrappers;
+  private @Nullable ConnectJson connect;
   private int rows;
 
-  /** Checks the values of all columns, but leaves those that are not wanted undefined. */
+  /** Whether {@link #texts} are known to be UTF-8 with no NUL. */
+  private boolean checkedText;
+
   public JsonDecoder(List<Column> columns, BitSet wanted) {
+    this(columns, wanted, List.of(), ValueParser.DEFAULT);
+  }
+
+  /** Checks the values of all columns, but leaves those that are not wanted undefined. */
+  public JsonDecoder(
+      List<Column> columns, BitSet wanted, List<Integer> primaryKey, ValueParser values) {
     this.columns = columns;
+    this.values = values;
     types = columns.stream().map(Column::type).toArray(SqlType[]::new);
     shortcuts = new Shortcut[types.length];
     Arrays.setAll(shortcuts, i -> shortcutFor(types[i], wanted.get(i)));
     vectors = Batch.vectorsOf(List.of(types));
-    ColumnNames names = new ColumnNames(columns);
+    ColumnNames names = new ColumnNames(columns, primaryKey);
+    wrappers = new Wrappers(columns, names, columns.size() - primaryKey.size());
     scanner = new PredictingScanner(names);
     parser = new GeneralParser(names);
     texts = new FieldTexts(types.length);
     BitSet skipped = new BitSet();
     IntStream.range(0, types.length).forEach(i -> skipped.set(i, shortcuts[i] == Shortcut.SKIP));
-    shapes = new ShapeLearner(names, types, vectors, skipped);
+    shapes = new ShapeLearner(names, types, vectors, skipped, values);
   }
 
   /** Refuses columns that cannot be read from JSON. */
@@ -60,9 +81,60 @@ public final class JsonDecoder {
 
   /** Adds the event as a row and returns null, or returns why it cannot be read. */
   public @Nullable String add(byte[] bytes, int from, int end) {
-    boolean checkedText = scanner.scan(bytes, from, end, texts);
-    String problem = checkedText ? null : parser.parse(bytes, from, end, texts);
-    return problem != null ? problem : addRow(checkedText);
+    int start = RegistryHeader.skip(bytes, from, end);
+    String problem = scan(bytes, start, end);
+    if (problem != null) {
+      return start == from || problem.equals(NULL_EVENT) ? problem : NOT_JSON_AFTER_HEADER;
+    }
+    List<Member> members = foundColumn() ? null : new JsonValue(bytes, start, end).members();
+    if (members == null || !ConnectJson.isWrapper(members)) {
+      return addIfRow(bytes, start, end);
+    }
+    connect = connect != null ? connect : new ConnectJson(columns);
+    try {
+      JsonValue payload = connect.unwrap(members);
+      return addUnwrapped(payload.bytes, payload.from, payload.end);
+    } catch (UnreadableEvent e) {
+      return e.reason();
+    }
+  }
+
+  /** Like {@link #add}, for an event that has no header or wrapper any more. */
+  @Nullable String addUnwrapped(byte[] bytes, int from, int end) {
+    String problem = scan(bytes, from, end);
+    return problem != null ? problem : addIfRow(bytes, from, end);
+  }
+
+  private @Nullable String addIfRow(byte[] bytes, int from, int end) {
+    if ((texts.signs & Wrappers.MAY_DELETE) != 0) {
+      List<Member> members = new JsonValue(bytes, from, end).members();
+      if (members != null
+          && JsonValue.field(members, Wrappers.DELETED_FIELD).text().equals("true")) {
+        return NULL_EVENT;
+      }
+    }
+    String problem =
+        Wrappers.inDoubt(texts.signs)
+            ? wrappers.problem(new JsonValue(bytes, from, end), texts.signs)
+            : null;
+    return problem != null ? problem : addScanned();
+  }
+
+  /** Finds the fields of an object and returns null, or returns why the bytes are no object. */
+  @Nullable String scan(byte[] bytes, int from, int end) {
+    checkedText = scanner.scan(bytes, from, end, texts);
+    return checkedText ? null : parser.parse(bytes, from, end, texts);
+  }
+
+  /** Returns whether the bytes are one JSON string, which then is the first column's text. */
+  boolean scanString(byte[] bytes, int from, int end) {
+    checkedText = false;
+    return parser.parseString(bytes, from, end, texts);
+  }
+
+  /** Returns whether the object that was scanned last has a field of the row. */
+  boolean foundColumn() {
+    return (texts.signs & Wrappers.ROW) != 0;
   }
 
   /** Adds the events that can be read, in order, and empties the list. */
@@ -109,35 +181,23 @@ public final class JsonDecoder {
     }
   }
 
-  /**
-   * Adds a row of one column, from an object, from a JSON string or else from the bytes as text.
-   * Returns null, or why it cannot be read.
-   */
-  public @Nullable String addObjectOrValue(byte[] bytes, int from, int end) {
-    int first = from;
-    while (first < end && bytes[first] == ' ') {
-      first++;
-    }
-    if (first < end && bytes[first] == '{' && scanner.scan(bytes, from, end, texts)) {
-      return addRow(true);
-    }
-    boolean parsed =
-        first < end
-            && switch (bytes[first]) {
-              case '{' -> parser.parse(bytes, from, end, texts) == null;
-              case '"' -> parser.parseString(bytes, from, end, texts);
-              default -> false;
-            };
-    if (!parsed) {
-      texts.bytes = bytes;
-      texts.set(0, true, from, end);
-    }
-    return addRow(false);
+  /** Adds a row of one column from its text, and returns null or why it cannot be read. */
+  @Nullable String addText(byte[] bytes, int from, int end) {
+    checkedText = false;
+    texts.bytes = bytes;
+    texts.set(0, true, from, end);
+    return addScanned();
+  }
+
+  /** Adds a row of one column that holds these very bytes. */
+  void addBytes(byte[] bytes, int from, int end) {
+    ((BytesVector) vectors[0]).add(bytes, from, end - from);
+    rows++;
   }
 
   public void addNulls() {
     texts.clear();
-    var _ = addRow(true);
+    var _ = addScanned();
   }
 
   /** Returns the values of a wanted column so far. */
@@ -190,11 +250,12 @@ public final class JsonDecoder {
     };
   }
 
-  private @Nullable String addRow(boolean checkedText) {
+  /** Adds what was scanned last as a row, and returns null or why it cannot be read. */
+  @Nullable String addScanned() {
     int column = 0;
     try {
       for (; column < vectors.length; column++) {
-        addValue(column, checkedText);
+        addValue(column);
       }
     } catch (SqlException e) {
       takeBack(column);
@@ -204,7 +265,7 @@ public final class JsonDecoder {
     return null;
   }
 
-  private void addValue(int column, boolean checkedText) {
+  private void addValue(int column) {
     Shortcut shortcut = shortcuts[column];
     Vector vector = vectors[column];
     int start = texts.starts[column];
@@ -225,6 +286,6 @@ public final class JsonDecoder {
     } else if (shortcut == Shortcut.SKIP && checkedText) {
       return;
     }
-    TextFormat.parse(types[column], texts.bytes, start, length, vector);
+    values.parse(types[column], texts.bytes, start, length, vector);
   }
 }

@@ -11,6 +11,7 @@ final class Lead {
   final int length;
   final int column;
   final boolean exactName;
+  final int signs;
 
   /** The lead that came after this one's value the last time. */
   @Nullable Lead next;
@@ -26,6 +27,7 @@ final class Lead {
     length = text.length;
     column = match.column();
     exactName = match.exact();
+    signs = match.signs();
     firstMask = length >= Long.BYTES ? -1 : (1L << (Byte.SIZE * length)) - 1;
     firstWord = Words.at(text, 0);
     lastWordAt = Math.max(0, length - Long.BYTES);

@@ -24,7 +24,7 @@ final class PredictingScanner {
   private final ColumnNames names;
   private final Tokens tokens = new Tokens();
   private final StrictUtf8 utf8 = new StrictUtf8();
-  private final Lead start = new Lead(new byte[0], new ColumnNames.Match(-1, false));
+  private final Lead start = new Lead(new byte[0], new ColumnNames.Match(-1, false, 0));
   private final @Nullable Lead[] known = new Lead[KNOWN_LEADS];
 
   PredictingScanner(ColumnNames names) {
@@ -53,6 +53,7 @@ final class PredictingScanner {
       if (at == DECLINED || at >= end) {
         return false;
       }
+      texts.signs |= lead.signs;
       previous = lead;
     }
     return tokens.stringsWereAscii() || Utf8.isValid(bytes, from, end);

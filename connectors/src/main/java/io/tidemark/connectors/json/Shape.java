@@ -1,6 +1,7 @@
 package io.tidemark.connectors.json;
 
 import io.tidemark.types.Vector;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -8,8 +9,8 @@ import java.util.List;
  * at a time: the first field of them all, then the second. Each loop then does one thing, and no
  * event waits for the one before. Any field but the first may be missing.
  *
- * <p>It never rejects an event. It declines what differs or is wrong, and what it does read it
- * reads as {@link GeneralParser} would.
+ * <p>It never rejects an event. It declines what differs, is wrong or has no column, and what it
+ * does read it reads as {@link GeneralParser} would.
  */
 final class Shape {
   private final Lead first;
@@ -17,6 +18,7 @@ final class Shape {
   private final List<Vector> absent;
   private final Tokens tokens = new Tokens();
   private final int[] cursors = new int[Events.CAPACITY];
+  private final boolean[] hasColumn = new boolean[Events.CAPACITY];
 
   /** Makes a shape of some fields. The columns that it has no field for are {@code absent}. */
   Shape(List<FieldReader> fields, List<Vector> absent) {
@@ -45,14 +47,34 @@ final class Shape {
       int start = events.starts[event];
       cursors[event] = first.standsAt(bytes, start, events.ends[event]) ? start : bytes.length;
     }
+    int rowless = (first.signs & Wrappers.ROW) != 0 ? 0 : events.size;
+    Arrays.fill(hasColumn, 0, rowless, false);
     for (FieldReader field : fields) {
+      if (rowless > 0 && (field.lead.signs & Wrappers.ROW) != 0) {
+        rowless -= noteColumn(events, field.lead);
+      }
       field.read(events, cursors, firstRow);
+    }
+    for (int event = 0; rowless > 0 && event < events.size; event++) {
+      cursors[event] = hasColumn[event] ? cursors[event] : bytes.length;
     }
     for (Vector column : absent) {
       for (int event = 0; event < events.size; event++) {
         column.addNull();
       }
     }
+  }
+
+  /** Returns for how many events this is the first field of a column. */
+  private int noteColumn(Events events, Lead lead) {
+    int count = 0;
+    for (int event = 0; event < events.size; event++) {
+      if (!hasColumn[event] && lead.standsAt(events.bytes, cursors[event], events.ends[event])) {
+        hasColumn[event] = true;
+        count++;
+      }
+    }
+    return count;
   }
 
   /** Returns whether the last {@link #read} came to the end of an event's object. */

@@ -26,6 +26,7 @@ final class ShapeLearner {
   private final SqlType[] types;
   private final Vector[] vectors;
   private final BitSet skipped;
+  private final ValueParser values;
   private final Tokens tokens = new Tokens();
   private final StrictUtf8 utf8 = new StrictUtf8();
 
@@ -40,7 +41,9 @@ final class ShapeLearner {
   /** The longest event of this round that was declined but is right. It has the most fields. */
   private byte[] model = {};
 
-  ShapeLearner(ColumnNames names, SqlType[] types, Vector[] vectors, BitSet skipped) {
+  ShapeLearner(
+      ColumnNames names, SqlType[] types, Vector[] vectors, BitSet skipped, ValueParser values) {
+    this.values = values;
     this.names = names;
     this.types = types;
     this.vectors = vectors;
@@ -93,6 +96,7 @@ final class ShapeLearner {
   private @Nullable Shape shapeOf(byte[] event) {
     List<FieldReader> fields = new ArrayList<>();
     BitSet named = new BitSet();
+    int signs = 0;
     for (int at = 0; at == 0 || !Tokens.closes(event, at, event.length); ) {
       Lead lead = leadAt(event, at);
       if (lead == null
@@ -106,8 +110,12 @@ final class ShapeLearner {
       fields.add(
           lead.column < 0 || skipped.get(lead.column)
               ? new FieldSkipper(lead)
-              : FieldReader.of(lead, types[lead.column], vectors[lead.column]));
+              : FieldReader.of(lead, types[lead.column], vectors[lead.column], values));
+      signs |= lead.signs;
       at = tokens.valueEnd(event, at + lead.length, event.length, 0);
+    }
+    if (Wrappers.inDoubt(signs)) {
+      return null;
     }
     named.or(skipped);
     named.flip(0, vectors.length);

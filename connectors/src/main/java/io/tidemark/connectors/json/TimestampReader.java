@@ -34,8 +34,8 @@ final class TimestampReader extends FieldReader {
   /** Where the zone of the last text starts, as {@link #microsInMinute} found. */
   private int zoneAt;
 
-  TimestampReader(Lead lead, SqlType type, Vector column) {
-    super(lead, type, column);
+  TimestampReader(Lead lead, SqlType type, Vector column, ValueParser parser) {
+    super(lead, type, column, parser);
     this.column = (LongVector) column;
   }
 

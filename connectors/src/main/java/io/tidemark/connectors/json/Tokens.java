@@ -88,7 +88,8 @@ final class Tokens {
     }
   }
 
-  private int stringEnd(byte[] bytes, int from, int end) {
+  /** Returns the position after a string, from the one after its opening quote. */
+  int stringEnd(byte[] bytes, int from, int end) {
     int at = from;
     while (at != DECLINED && (at = plainEnd(bytes, at, end)) != DECLINED) {
       if (bytes[at] == '"') {
@@ -185,7 +186,7 @@ final class Tokens {
     return at;
   }
 
-  private static boolean isSpace(byte b) {
+  static boolean isSpace(byte b) {
     return b == ' ' || b == '\n' || b == '\t' || b == '\r';
   }
 }

@@ -57,11 +57,10 @@ final class AvroDecoder implements RecordDecoder {
 
   @Override
   public void add(int partition, RecordCursor record, SourceReader.Sink sink) {
-    String part = "the record's key: ";
+    String part = "the record's key, which is Avro unless key_format = 'text': ";
     try {
       rewritten.keyStart = text.size();
-      rewritten.keyLength =
-          rewrite(avroKeys, keyType, record.bytes, record.keyStart, record.keyLength);
+      rewritten.keyLength = rewriteKey(record);
       part = "";
       rewritten.valueStart = text.size();
       rewritten.valueLength =
@@ -90,6 +89,17 @@ final class AvroDecoder implements RecordDecoder {
   @Override
   public void flush(Consumer<Batch> receiver) {
     json.flush(receiver);
+  }
+
+  /** A key with no header is text, unless it may be any bytes. Avro's null is no key. */
+  private int rewriteKey(RecordCursor record) throws UnreadableAvro {
+    boolean avro =
+        avroKeys
+            && (SqlType.BYTEA.equals(keyType)
+                || (record.keyLength > 0 && record.bytes[record.keyStart] == 0));
+    int start = text.size();
+    int length = rewrite(avro, keyType, record.bytes, record.keyStart, record.keyLength);
+    return avro && length > 0 && text.bytes()[start] == 'n' ? -1 : length;
   }
 
   /** Returns the new length, which stays negative for a part that the record lacks. */

@@ -2,14 +2,14 @@ package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.json.KeyDecoder;
+import io.tidemark.connectors.json.RegistryHeader;
+import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.types.Batch;
-import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.LongVector;
-import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
-import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.text.TypeNames;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,7 +45,7 @@ final class RecordColumns implements RecordDecoder {
   private final Map<Integer, Part> parts;
   private final @Nullable Column keyColumn;
   private final RecordDecoder fields;
-  private final Vector keys;
+  private final KeyDecoder keys;
   private final LongVector partitions = new LongVector();
   private final LongVector offsets = new LongVector();
 
@@ -54,7 +54,12 @@ final class RecordColumns implements RecordDecoder {
    */
   private final BitSet rejected = new BitSet();
 
-  RecordColumns(List<Column> columns, Map<Integer, Part> parts, RecordDecoder fields) {
+  RecordColumns(
+      List<Column> columns,
+      Map<Integer, Part> parts,
+      KeyDecoder.Style keyStyle,
+      ValueParser parser,
+      RecordDecoder fields) {
     this.parts = parts;
     this.fields = fields;
     keyColumn =
@@ -63,7 +68,8 @@ final class RecordColumns implements RecordDecoder {
             .map(columns::get)
             .findAny()
             .orElse(null);
-    keys = Vector.of(keyColumn == null ? SqlType.BYTEA : keyColumn.type());
+    keys =
+        new KeyDecoder(keyColumn == null ? List.of() : List.of(keyColumn), false, keyStyle, parser);
   }
 
   /** Returns what the options put into which column, in the columns' order. */
@@ -101,15 +107,11 @@ final class RecordColumns implements RecordDecoder {
 
   @Override
   public void add(int partition, RecordCursor record, SourceReader.Sink sink) {
-    if (keyColumn != null) {
-      try {
-        addKey(keyColumn.type(), record);
-      } catch (SqlException e) {
-        settle(partition, record, sink);
-        sink.rejected(
-            partition, record.offset, "the record's key: " + e.getMessage(), record.copyOfValue());
-        return;
-      }
+    String problem = keyColumn == null ? null : addKey(record, keys);
+    if (problem != null) {
+      settle(partition, record, sink);
+      sink.rejected(partition, record.offset, problem, record.copyOfValue());
+      return;
     }
     partitions.add(partition);
     offsets.add(record.offset);
@@ -126,19 +128,21 @@ final class RecordColumns implements RecordDecoder {
     try {
       fields.flush(rows -> receiver.accept(withParts(rows)));
     } finally {
-      List.of(keys, partitions, offsets).forEach(Vector::clear);
+      keys.clear();
+      partitions.clear();
+      offsets.clear();
       rejected.clear();
     }
   }
 
-  private void addKey(SqlType type, RecordCursor record) {
-    if (record.keyLength < 0) {
-      keys.addNull();
-    } else if (type.equals(SqlType.BYTEA)) {
-      ((BytesVector) keys).add(record.bytes, record.keyStart, record.keyLength);
-    } else {
-      TextFormat.parse(type, record.bytes, record.keyStart, record.keyLength, keys);
-    }
+  /** Adds a record's key and returns null, or returns why it cannot be read. */
+  static @Nullable String addKey(RecordCursor record, KeyDecoder keys) {
+    int valueEnd = record.valueStart + record.valueLength;
+    boolean bareValue =
+        record.valueLength >= 0
+            && !RegistryHeader.starts(record.bytes, record.valueStart, valueEnd);
+    String problem = keys.add(record.bytes, record.keyStart, record.keyLength, bareValue);
+    return problem == null ? null : "the record's key: " + problem;
   }
 
   private Batch withParts(Batch rows) {
@@ -149,7 +153,7 @@ final class RecordColumns implements RecordDecoder {
           part == Part.KEY && keyColumn != null ? Vector.of(keyColumn.type()) : new LongVector();
       values.gather(
           switch (part) {
-            case KEY -> keys;
+            case KEY -> keys.column(0);
             case PARTITION -> partitions;
             case OFFSET -> offsets;
           },

@@ -3,6 +3,7 @@ package io.tidemark.connectors.kafka;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.json.Events;
 import io.tidemark.connectors.json.JsonDecoder;
+import io.tidemark.connectors.json.RegistryHeader;
 import io.tidemark.types.Batch;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -45,8 +46,9 @@ interface RecordDecoder {
         sink.rejected(partition, record.offset, "the record has no value", new byte[0]);
         return;
       }
-      offsets[waiting.add(record.valueStart, record.valueStart + record.valueLength)] =
-          record.offset;
+      int end = record.valueStart + record.valueLength;
+      int start = RegistryHeader.skipBeforeObject(record.bytes, record.valueStart, end);
+      offsets[waiting.add(start, end)] = record.offset;
       if (waiting.isFull()) {
         settle(partition, record, sink);
       }

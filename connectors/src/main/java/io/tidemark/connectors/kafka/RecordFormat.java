@@ -5,14 +5,19 @@ import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.avro.Registry;
 import io.tidemark.connectors.avro.RegistryMonitor;
 import io.tidemark.connectors.avro.Schemas;
+import io.tidemark.connectors.json.ChangeEvents;
 import io.tidemark.connectors.json.JsonDecoder;
+import io.tidemark.connectors.json.KeyDecoder;
+import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +31,19 @@ final class RecordFormat {
 
   private final List<Integer> primaryKey;
   private final @Nullable Registry registry;
-  private final boolean avroKeys;
+  private final boolean debezium;
+  private final ValueParser parser;
+
+  /** The type of {@code key_column}, if there is one. */
+  private final @Nullable SqlType keyColumnType;
+
+  /** Whether keys are read as in 0.1.0, because rows may be stored under the keys that it gave. */
+  private final boolean firstKeyVersion;
+
+  /** Whether the key is decoded as Avro for the primary key, and for {@code key_column}. */
+  private final boolean avroPrimaryKey;
+
+  private final boolean avroKeyColumn;
 
   RecordFormat(List<Column> columns, List<Integer> primaryKey, SourceOptions options) {
     String format = options.text("format");
@@ -43,25 +60,73 @@ final class RecordFormat {
             .toList();
     this.primaryKey = primaryKey.stream().map(fields::indexOf).toList();
     registry = format.equals("avro") ? new Registry(options) : null;
-    avroKeys =
-        registry != null
-            && !primaryKey.isEmpty()
-            && options.choice("key_format", "avro", "text").equals("avro");
+    debezium = options.optionalText("envelope").orElse("").equals("debezium");
+    parser = new ValueParser(timestampUnit(options));
+    keyColumnType =
+        parts.keySet().stream()
+            .filter(column -> parts.get(column) == RecordColumns.Part.KEY)
+            .map(column -> columns.get(column).type())
+            .findAny()
+            .orElse(null);
+    firstKeyVersion = options.choice("key_version", "1", "2").equals("1");
+    boolean avroKeys =
+        registry != null && options.choice("key_format", "avro", "text").equals("avro");
+    avroPrimaryKey = avroKeys && !primaryKey.isEmpty();
+    avroKeyColumn =
+        avroKeys
+            && keyColumnType != null
+            && !firstKeyVersion
+            && (!keyColumnType.equals(SqlType.BYTEA)
+                || options.optionalText("key_format").isPresent());
+  }
+
+  private static @Nullable TimeUnit timestampUnit(SourceOptions options) {
+    String option = "timestamp_unit";
+    if (options.optionalText(option).isEmpty()) {
+      return null;
+    }
+    String unit = options.choice(option, "seconds", "milliseconds", "microseconds", "nanoseconds");
+    return TimeUnit.valueOf(unit.toUpperCase(Locale.ROOT));
   }
 
   RecordDecoder decoder(BitSet wanted, Clock clock) {
     List<Column> read = fields.stream().map(columns::get).toList();
+    RecordDecoder decoder = primaryKey.isEmpty() ? appending(read, wanted) : upserting(read);
+    if (avroKeyColumn) {
+      decoder = new RecordColumns(columns, parts, KeyDecoder.Style.SPELLED, parser, decoder);
+    }
+    if (registry != null) {
+      SqlType keyType =
+          primaryKey.size() == 1 ? read.get(primaryKey.getFirst()).type() : keyColumnType;
+      decoder =
+          new AvroDecoder(
+              new Schemas(registry, clock),
+              columns,
+              avroPrimaryKey || avroKeyColumn,
+              primaryKey.size() > 1 ? null : keyType,
+              decoder);
+    }
+    KeyDecoder.Style style = firstKeyVersion ? KeyDecoder.Style.VERBATIM : KeyDecoder.Style.ANY;
+    return parts.isEmpty() || avroKeyColumn
+        ? decoder
+        : new RecordColumns(columns, parts, style, parser, decoder);
+  }
+
+  private RecordDecoder appending(List<Column> read, BitSet wanted) {
     BitSet wantedFields = new BitSet();
     IntStream.range(0, fields.size()).forEach(i -> wantedFields.set(i, wanted.get(fields.get(i))));
-    RecordDecoder decoder =
-        primaryKey.isEmpty()
-            ? new RecordDecoder.Appending(new JsonDecoder(read, wantedFields))
-            : new UpsertDecoder(read, primaryKey);
-    if (registry != null) {
-      SqlType keyType = primaryKey.size() == 1 ? read.get(primaryKey.getFirst()).type() : null;
-      decoder = new AvroDecoder(new Schemas(registry, clock), read, avroKeys, keyType, decoder);
+    return new RecordDecoder.Appending(new JsonDecoder(read, wantedFields, List.of(), parser));
+  }
+
+  private RecordDecoder upserting(List<Column> read) {
+    KeyDecoder.Style style;
+    if (debezium && registry == null) {
+      style = KeyDecoder.Style.DEBEZIUM;
+    } else {
+      style = avroPrimaryKey || firstKeyVersion ? KeyDecoder.Style.SPELLED : KeyDecoder.Style.ANY;
     }
-    return parts.isEmpty() ? decoder : new RecordColumns(columns, parts, decoder);
+    ChangeEvents changes = debezium ? new ChangeEvents(read, registry != null) : null;
+    return new UpsertDecoder(read, primaryKey, style, parser, changes);
   }
 
   /** Returns a monitor that also watches whatever else the format needs. */

@@ -1,7 +1,12 @@
 package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.json.ChangeEvents;
 import io.tidemark.connectors.json.JsonDecoder;
+import io.tidemark.connectors.json.KeyDecoder;
+import io.tidemark.connectors.json.UnreadableEvent;
+import io.tidemark.connectors.json.ValueParser;
+import io.tidemark.plan.Placeholders;
 import io.tidemark.plan.Upserts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
@@ -19,17 +24,27 @@ import org.jspecify.annotations.Nullable;
 final class UpsertDecoder implements RecordDecoder {
   private final List<Column> columns;
   private final int[] keyColumns;
-  private final JsonDecoder keys;
+  private final KeyDecoder keys;
   private final JsonDecoder values;
+
+  /** Null if each value is the row itself. */
+  private final @Nullable ChangeEvents changes;
+
   private final LongVector[] positions = new LongVector[Upserts.RECORD_TYPES.size()];
 
-  UpsertDecoder(List<Column> columns, List<Integer> primaryKey) {
+  UpsertDecoder(
+      List<Column> columns,
+      List<Integer> primaryKey,
+      KeyDecoder.Style keyStyle,
+      ValueParser parser,
+      @Nullable ChangeEvents changes) {
     this.columns = columns;
+    this.changes = changes;
     keyColumns = primaryKey.stream().mapToInt(Integer::intValue).toArray();
     BitSet all = new BitSet();
     all.set(0, columns.size());
-    keys = new JsonDecoder(primaryKey.stream().map(columns::get).toList(), all);
-    values = new JsonDecoder(columns, all);
+    keys = new KeyDecoder(primaryKey.stream().map(columns::get).toList(), true, keyStyle, parser);
+    values = new JsonDecoder(columns, all, primaryKey, parser);
     Arrays.setAll(positions, _ -> new LongVector());
   }
 
@@ -44,40 +59,83 @@ final class UpsertDecoder implements RecordDecoder {
   /** Adds the record and returns null, or returns why it cannot be read. */
   @Nullable String add(int partition, RecordCursor record) {
     int row = positions[Upserts.OFFSET].size;
-    String problem = addKey(record);
-    problem = problem != null ? "the record's key: " + problem : addValue(record);
-    for (int i = 0; problem == null && i < keyColumns.length; i++) {
-      problem = completeKey(i, row, record.keyLength >= 0);
-    }
-    if (problem != null) {
+    try {
+      check(RecordColumns.addKey(record, keys));
+      boolean deletes = addValue(record, row);
+      for (int position = 0; position < keyColumns.length; position++) {
+        check(completeKey(position, row, record.keyLength >= 0));
+      }
+      if (!deletes && record.keyLength < 0) {
+        checkKeyIsKept(row);
+      }
+      positions[Upserts.PARTITION].add(partition);
+      positions[Upserts.TIME_MILLIS].add(record.timeMillis);
+      positions[Upserts.OFFSET].add(record.offset);
+      positions[Upserts.TOMBSTONE].add(deletes ? 1 : 0);
+      return null;
+    } catch (UnreadableEvent e) {
       keys.keepFirst(row);
       values.keepFirst(row);
-      return problem;
+      return e.reason();
     }
-    positions[Upserts.PARTITION].add(partition);
-    positions[Upserts.TIME_MILLIS].add(record.timeMillis);
-    positions[Upserts.OFFSET].add(record.offset);
-    positions[Upserts.TOMBSTONE].add(record.valueLength < 0 ? 1 : 0);
+  }
+
+  /** Adds the new row, or else adds NULLs and returns true for a delete. */
+  private boolean addValue(RecordCursor record, int row) throws UnreadableEvent {
+    int end = record.valueStart + record.valueLength;
+    if (record.valueLength >= 0 && changes == null) {
+      String problem = values.add(record.bytes, record.valueStart, end);
+      if (!JsonDecoder.NULL_EVENT.equals(problem)) {
+        check(problem);
+        return false;
+      }
+    } else if (record.valueLength >= 0 && changes != null) {
+      if (!changes.open(record.bytes, record.valueStart, end)) {
+        check(changes.addAfter(values));
+        check(changes.isUpdate() ? null : unknownValue(row));
+        return false;
+      } else if (record.keyLength < 0 && changes.hasBefore()) {
+        keys.keepFirst(row);
+        check(changes.addKeyBefore(keys));
+      }
+    }
+    values.addNulls();
+    return true;
+  }
+
+  /** Returns why a new row is incomplete, as it may be after a change of its key, or else null. */
+  private @Nullable String unknownValue(int row) {
+    for (int column = 0; column < columns.size(); column++) {
+      if (Placeholders.standsAt(values.column(column), row)) {
+        return "column \"%s\": Debezium left out the value of a new row: set the table's REPLICA IDENTITY to FULL"
+            .formatted(columns.get(column).name());
+      }
+    }
     return null;
   }
 
-  private @Nullable String addKey(RecordCursor record) {
-    if (record.keyLength < 0) {
-      keys.addNulls();
-      return null;
+  /** Debezium sends a change of the key as one update only if the records have no key. */
+  private void checkKeyIsKept(int row) throws UnreadableEvent {
+    if (changes == null || !changes.hasBefore()) {
+      return;
     }
-    int end = record.keyStart + record.keyLength;
-    return keyColumns.length == 1
-        ? keys.addObjectOrValue(record.bytes, record.keyStart, end)
-        : keys.add(record.bytes, record.keyStart, end);
+    keys.keepFirst(row);
+    check(changes.addKeyBefore(keys));
+    for (int position = 0; position < keyColumns.length; position++) {
+      Vector old = keys.column(position);
+      int column = keyColumns[position];
+      if (!old.isNull(row) && RowOrder.compareValues(old, row, values.column(column), row) != 0) {
+        throw new UnreadableEvent(
+            "the update changes \"%s\", and the record has no key: set Debezium's message.key.columns"
+                .formatted(columns.get(column).name()));
+      }
+    }
   }
 
-  private @Nullable String addValue(RecordCursor record) {
-    if (record.valueLength < 0) {
-      values.addNulls();
-      return null;
+  private static void check(@Nullable String problem) throws UnreadableEvent {
+    if (problem != null) {
+      throw new UnreadableEvent(problem);
     }
-    return values.add(record.bytes, record.valueStart, record.valueStart + record.valueLength);
   }
 
   /** A value that names another key means that the topic is not keyed by this primary key. */
@@ -108,7 +166,7 @@ final class UpsertDecoder implements RecordDecoder {
                       .toArray(Vector[]::new),
                   rows.size())));
     } finally {
-      keys.flush(_ -> {});
+      keys.clear();
       Arrays.stream(positions).forEach(Vector::clear);
     }
   }

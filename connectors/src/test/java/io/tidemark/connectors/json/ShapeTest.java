@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -111,7 +112,8 @@ class ShapeTest {
             new ColumnNames(COLUMNS),
             TYPES.toArray(SqlType[]::new),
             Batch.vectorsOf(TYPES),
-            new BitSet());
+            new BitSet(),
+            ValueParser.DEFAULT);
     byte[] full = bytes("{'id': 1, 'name': '\\u00e9', 'n': 2}");
     byte[] partial = bytes("{'id': 1, 'n': 2}");
     Events first = new Events().in(full);
@@ -132,6 +134,27 @@ class ShapeTest {
       shape.read(events, row);
       assertThat(shape.hasRead(events, number)).isEqualTo(row++ < 2);
     }
+  }
+
+  @Test
+  void aLearnedShapeStillRejectsAnEventWithNoColumnAndKeepsToTheTimestampUnit() {
+    JsonDecoder decoder =
+        new JsonDecoder(COLUMNS, WANTED, List.of(), new ValueParser(TimeUnit.SECONDS));
+    byte[] both = bytes("{'other':1,'local':20270104}{'other':1}");
+    int split = both.length - "{'other':1}".length();
+    List<String> reasons = new ArrayList<>();
+    for (int run = 0; run < 4; run++) {
+      Events events = new Events().in(both);
+      while (!events.isFull()) {
+        var _ = events.add(0, split);
+        var _ = events.add(split, both.length);
+      }
+      decoder.addAll(events, (_, reason) -> reasons.add(reason));
+    }
+    assertThat(reasons).hasSize(2 * Events.CAPACITY).allMatch(why -> why.startsWith("none of"));
+    assertThat(rowsOf(decoder))
+        .hasSize(2 * Events.CAPACITY)
+        .allMatch(row -> row.contains("1970-08-23 14:35:04"));
   }
 
   private String event(List<String> names, String space) {

@@ -2,6 +2,8 @@ package io.tidemark.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.connectors.json.KeyDecoder;
+import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.plan.Upserts;
 import io.tidemark.types.Column;
 import io.tidemark.types.LongVector;
@@ -22,7 +24,8 @@ class UpsertDecoderTest {
 
   /** Returns the event's columns and whether it is a tombstone, or why it is rejected. */
   private static String read(List<Integer> primaryKey, String key, String value) {
-    UpsertDecoder decoder = new UpsertDecoder(COLUMNS, primaryKey);
+    UpsertDecoder decoder =
+        new UpsertDecoder(COLUMNS, primaryKey, KeyDecoder.Style.ANY, ValueParser.DEFAULT, null);
     assertThat(decoder.add(0, record(null, "{\"id\": 1, \"price\": \"none\"}"))).isNotNull();
     String problem = decoder.add(0, record(key, value));
     List<String> rows = new ArrayList<>();

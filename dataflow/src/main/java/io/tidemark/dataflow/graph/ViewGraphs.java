@@ -2,6 +2,7 @@ package io.tidemark.dataflow.graph;
 
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Placeholders;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.Upserts;
@@ -62,7 +63,8 @@ public final class ViewGraphs {
         new Node.Upserting(
             new Input(List.of(events(source, Upserts.eventTypes(source))), byKey),
             new TableId(source.id(), ViewGraph.STORED_PART, false),
-            new TableId(source.id(), ViewGraph.FIRST_OPERATOR_PART, false));
+            new TableId(source.id(), ViewGraph.FIRST_OPERATOR_PART, false),
+            Placeholders.occurIn(source));
     return new ViewGraph(
         source,
         List.of(node),

@@ -7,6 +7,7 @@ import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.layout.CountedRows;
 import io.tidemark.dataflow.layout.RowReader;
+import io.tidemark.plan.Placeholders;
 import io.tidemark.plan.Upserts;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
@@ -89,7 +90,8 @@ final class UpsertRunner implements NodeRunner {
     for (int key = 0; key < keys.size; key++) {
       known.addFrom(before.isNull(key) ? tombstones : before, key);
     }
-    findOwners(batch, format.decode(keys, known, null, keys.size), known);
+    Vector[] stored = format.decode(keys, known, null, keys.size);
+    findOwners(batch, stored, known);
 
     Vector[] columns = batch.columns();
     latest = Scratch.atLeast(latest, keys.size);
@@ -105,6 +107,10 @@ final class UpsertRunner implements NodeRunner {
       }
     }
 
+    for (int column = 0; node.placeholders() && column < width; column++) {
+      fillPlaceholders(batch, column, stored[column], keys.size);
+    }
+
     int[] rows = Arrays.stream(latest, 0, keys.size).map(row -> row == STORED ? 0 : row).toArray();
     BytesVector winners = format.encodeRests(columns, rows, keys.size);
     for (int key = 0; key < keys.size; key++) {
@@ -113,6 +119,41 @@ final class UpsertRunner implements NodeRunner {
       }
     }
     return winners;
+  }
+
+  /**
+   * Gives a key's last record the value that its placeholder stands for: that of the last record
+   * before it that has one, or else the stored one. After a delete there is none.
+   */
+  private void fillPlaceholders(Batch batch, int column, Vector stored, int keyCount) {
+    Vector[] columns = batch.columns();
+    Vector values = columns[column];
+    if (Arrays.stream(latest, 0, keyCount)
+        .noneMatch(row -> row != STORED && Placeholders.standsAt(values, row))) {
+      return;
+    }
+    int[] donors = new int[keyCount];
+    Arrays.fill(donors, STORED);
+    for (int row = 0; row < batch.size(); row++) {
+      int key = numbers[row];
+      if (field(columns, Upserts.PARTITION, row) == owners[key]
+          && !Placeholders.standsAt(values, row)
+          && (donors[key] == STORED
+              || field(columns, Upserts.OFFSET, row)
+                  > field(columns, Upserts.OFFSET, donors[key]))) {
+        donors[key] = row;
+      }
+    }
+    for (int key = 0; key < keyCount; key++) {
+      if (latest[key] == STORED || !Placeholders.standsAt(values, latest[key])) {
+        continue;
+      }
+      if (donors[key] == STORED && !before.isNull(key)) {
+        values.setFrom(latest[key], stored, key);
+      } else if (donors[key] != STORED && field(columns, Upserts.TOMBSTONE, donors[key]) == 0) {
+        values.setFrom(latest[key], values, donors[key]);
+      }
+    }
   }
 
   private void findOwners(Batch batch, Vector[] stored, BytesVector known) {

@@ -38,7 +38,7 @@ public sealed interface StoredLayout
   static StoredLayout of(ViewGraph graph) {
     return switch (graph.nodes().getLast()) {
       case Node.Grouping grouping -> new GroupedLayout(graph.relation(), grouping, graph.output());
-      case Node.Upserting(Input input, TableId table, _) ->
+      case Node.Upserting(Input input, TableId table, _, _) ->
           new KeyedLayout(
               graph.relation(),
               table,

@@ -23,6 +23,7 @@ import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,12 +81,19 @@ final class DefinitionBinder {
     if (!elements.primaryKey().containsAll(elements.notNull())) {
       throw SqlException.unsupported("NOT NULL on a column of a source");
     }
+    Map<String, String> options = new LinkedHashMap<>(Options.of(create.withOptions()));
+    if (options.containsKey("key_column")
+        || elements.primaryKey().stream()
+            .anyMatch(column -> elements.columns().get(column).type().equals(SqlType.BYTEA))) {
+      // A stored source that lacks this option has rows whose keys were read by version 1.
+      options.putIfAbsent("key_version", "2");
+    }
     return new Relation.Source(
         UNASSIGNED,
         userName(create.qualifiedName()),
         elements.columns(),
         elements.primaryKey(),
-        Options.of(create.withOptions()),
+        options,
         false);
   }
 

@@ -1,0 +1,89 @@
+package io.tidemark.connectors.json;
+
+import io.tidemark.connectors.json.JsonValue.Member;
+import io.tidemark.types.Column;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Opens Debezium's change events, one at a time, with or without Kafka Connect's wrapper. */
+public final class ChangeEvents {
+  private final ConnectJson connect;
+  private final boolean spelled;
+  private JsonValue before = JsonValue.NULL;
+  private JsonValue after = JsonValue.NULL;
+  private boolean typed;
+  private boolean updates;
+
+  /** Events are {@code spelled} if their values were already rewritten by an Avro schema. */
+  public ChangeEvents(List<Column> columns, boolean spelled) {
+    connect = new ConnectJson(columns);
+    this.spelled = spelled;
+  }
+
+  /** Moves to an event, and returns whether it deletes its row. */
+  public boolean open(byte[] bytes, int from, int end) throws UnreadableEvent {
+    JsonValue event = new JsonValue(bytes, RegistryHeader.skip(bytes, from, end), end);
+    List<Member> members = event.members();
+    typed = spelled;
+    if (members != null && ConnectJson.isWrapper(members)) {
+      typed |= JsonValue.field(members, "schema").startsWith('{');
+      event = connect.unwrap(members);
+      members = event.members();
+    }
+    before = JsonValue.NULL;
+    after = JsonValue.NULL;
+    if (event.isNull()) {
+      return true;
+    } else if (members == null) {
+      throw new UnreadableEvent(
+          RegistryHeader.starts(bytes, from, end)
+              ? JsonDecoder.NOT_JSON_AFTER_HEADER
+              : "the event is not a JSON object of at most 32 levels");
+    }
+    before = JsonValue.field(members, "before");
+    after = JsonValue.field(members, "after");
+    String op = JsonValue.field(members, "op").text();
+    updates = op.equals("u");
+    return switch (op) {
+      case "c", "r", "u" -> {
+        if (!after.startsWith('{')) {
+          throw new UnreadableEvent("the change event has no object under \"after\"");
+        }
+        yield false;
+      }
+      case "d" -> true;
+      case "t" ->
+          throw new UnreadableEvent(
+              "the table was truncated, which a source cannot follow: its rows remain");
+      case "null" ->
+          throw new UnreadableEvent(
+              "the event has no \"op\", as Debezium's have: read plain rows with envelope ="
+                  + " 'upsert'");
+      default ->
+          throw new UnreadableEvent("the operation " + Wrappers.quoted(op) + " changes no row");
+    };
+  }
+
+  /** Adds the new row of an event that is no delete. Returns null, or why it cannot be read. */
+  public @Nullable String addAfter(JsonDecoder rows) throws UnreadableEvent {
+    JsonValue row = plain(after);
+    return rows.addUnwrapped(row.bytes, row.from, row.end);
+  }
+
+  public boolean isUpdate() {
+    return updates;
+  }
+
+  public boolean hasBefore() {
+    return before.startsWith('{');
+  }
+
+  /** Adds the key of the old row. Returns null, or why it cannot be read. */
+  public @Nullable String addKeyBefore(KeyDecoder keys) {
+    return keys.addFromRow(before, typed);
+  }
+
+  private JsonValue plain(JsonValue row) throws UnreadableEvent {
+    return typed ? row : connect.withoutSchema(row);
+  }
+}

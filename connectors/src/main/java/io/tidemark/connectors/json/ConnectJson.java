@@ -1,0 +1,270 @@
+package io.tidemark.connectors.json;
+
+import io.tidemark.connectors.avro.AvroToJson;
+import io.tidemark.connectors.avro.UnreadableAvro;
+import io.tidemark.connectors.json.JsonValue.Member;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Base64;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Rewrites what Kafka Connect's JSON converter writes as plain JSON. The converter stores dates,
+ * times, decimals and bytes as its Avro converter does, with bytes in base64. So each such value is
+ * handed to {@link AvroToJson}, and a type means the same in both formats.
+ *
+ * <p>A result lasts until the next call.
+ */
+final class ConnectJson {
+  private static final int MAX_SCHEMAS = 8;
+  private static final int MAX_VARINT_BYTES = 10;
+  private static final String SCALED_DECIMAL = "io.debezium.data.VariableScaleDecimal";
+
+  /** Base64 that is not empty. */
+  private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]+={0,2}");
+
+  private static final Pattern DIGITS = Pattern.compile("\\d+");
+
+  /** How to rewrite a value. */
+  private sealed interface Plan {}
+
+  /** The fields that need rewriting. */
+  private record Struct(Map<String, Plan> fields) implements Plan {}
+
+  private record Stored(Schema schema, SqlType column) implements Plan {}
+
+  /** An object whose fields come with no schema. */
+  private record Untyped() implements Plan {}
+
+  private record Known(JsonValue schema, Plan plan) {}
+
+  private static final Plan AS_IT_IS = new Struct(Map.of());
+  private static final Schema DAYS = named(Schema.Type.LONG, "io.debezium.time.Date");
+  private static final Schema MICROS = named(Schema.Type.LONG, "io.debezium.time.MicroDuration");
+  private static final Schema BYTES = Schema.create(Schema.Type.BYTES);
+  private static final Schema SCALED =
+      SchemaBuilder.record(SCALED_DECIMAL)
+          .fields()
+          .requiredInt("scale")
+          .requiredBytes("value")
+          .endRecord();
+
+  private final List<Column> columns;
+  private final ColumnNames names;
+  private final AvroToJson out = new AvroToJson(List.of());
+
+  /** The newest first. */
+  private final Deque<Known> known = new ArrayDeque<>();
+
+  ConnectJson(List<Column> columns) {
+    this.columns = columns;
+    names = new ColumnNames(columns);
+  }
+
+  /** Returns whether an object's fields are those of the converter's wrapper. */
+  static boolean isWrapper(List<Member> members) {
+    return members.size() == 2
+        && members.stream().anyMatch(member -> member.name().equals("schema"))
+        && members.stream().anyMatch(member -> member.name().equals("payload"));
+  }
+
+  /** Returns a wrapper's payload. One that is no struct is meant for the first column. */
+  JsonValue unwrap(List<Member> wrapper) throws UnreadableEvent {
+    JsonValue schema = JsonValue.field(wrapper, "schema");
+    return rewritten(JsonValue.field(wrapper, "payload"), planFor(schema));
+  }
+
+  /** Rewrites a row that Debezium wrote with no schema, as far as its columns leave no doubt. */
+  JsonValue withoutSchema(JsonValue row) throws UnreadableEvent {
+    return rewritten(row, new Untyped());
+  }
+
+  private JsonValue rewritten(JsonValue value, Plan plan) throws UnreadableEvent {
+    if (plan.equals(AS_IT_IS)) {
+      return value;
+    }
+    out.clear();
+    write(value, plan);
+    return new JsonValue(out.bytes(), 0, out.size());
+  }
+
+  private Plan planFor(JsonValue schema) {
+    for (Known entry : known) {
+      if (schema.hasText(entry.schema.bytes)) {
+        return entry.plan;
+      }
+    }
+    JsonNode tree = schema.tree();
+    Plan plan =
+        tree.has("fields") && !tree.path("name").asString("").equals(SCALED_DECIMAL)
+            ? structPlan(tree)
+            : columns.isEmpty() ? AS_IT_IS : valuePlan(tree, columns.getFirst().type());
+    if (known.size() == MAX_SCHEMAS) {
+      known.removeLast();
+    }
+    byte[] text = schema.copy();
+    known.addFirst(new Known(new JsonValue(text, 0, text.length), plan));
+    return plan;
+  }
+
+  private Plan structPlan(JsonNode struct) {
+    Map<String, Plan> fields = new HashMap<>();
+    for (JsonNode field : struct.path("fields")) {
+      String name = field.path("field").asString("");
+      int column = names.find(name).column();
+      boolean holdsRow = (name.equals("before") || name.equals("after")) && field.has("fields");
+      Plan plan =
+          holdsRow
+              ? structPlan(field)
+              : column >= 0 ? valuePlan(field, columns.get(column).type()) : AS_IT_IS;
+      if (!plan.equals(AS_IT_IS)) {
+        fields.put(name, plan);
+      }
+    }
+    return new Struct(fields);
+  }
+
+  private static Plan valuePlan(JsonNode field, SqlType column) {
+    String name = field.path("name").asString("");
+    Schema schema =
+        switch (field.path("type").asString("")) {
+          case "int32", "int64" -> name.isEmpty() ? null : named(Schema.Type.LONG, name);
+          case "bytes" -> named(Schema.Type.BYTES, name);
+          case "struct" -> name.equals(SCALED_DECIMAL) ? SCALED : null;
+          default -> null;
+        };
+    if (schema == null) {
+      return AS_IT_IS;
+    }
+    if (schema.getType() == Schema.Type.BYTES) {
+      Map<String, String> parameters = new HashMap<>();
+      field
+          .path("parameters")
+          .forEachEntry((key, value) -> parameters.put(key, value.asString("")));
+      schema.addProp("connect.parameters", parameters);
+    }
+    return new Stored(schema, column);
+  }
+
+  private static Schema named(Schema.Type type, String name) {
+    Schema schema = Schema.create(type);
+    schema.addProp("connect.name", name);
+    return schema;
+  }
+
+  private void write(JsonValue value, Plan plan) throws UnreadableEvent {
+    if (plan instanceof Stored stored) {
+      writeStored(value, stored);
+      return;
+    }
+    List<Member> members = value.members();
+    int copied = value.from;
+    for (Member member : members == null ? List.<Member>of() : members) {
+      try {
+        Plan inner =
+            plan instanceof Struct struct ? struct.fields.get(member.name()) : impliedPlan(member);
+        if (inner != null) {
+          out.addAsItIs(value.bytes, copied, member.value().from - copied);
+          write(member.value(), inner);
+          copied = member.value().end;
+        }
+      } catch (UnreadableEvent e) {
+        throw new UnreadableEvent("field " + Wrappers.quoted(member.name()) + ": " + e.reason());
+      }
+    }
+    out.addAsItIs(value.bytes, copied, value.end - copied);
+  }
+
+  private @Nullable Plan impliedPlan(Member field) throws UnreadableEvent {
+    int column = names.find(field.name()).column();
+    if (column < 0) {
+      return null;
+    }
+    SqlType type = columns.get(column).type();
+    JsonValue value = field.value();
+    Schema schema =
+        switch (type.kind()) {
+          case DATE -> DAYS;
+          case INTERVAL -> MICROS;
+          case BYTEA -> BYTES;
+          case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC -> {
+            if (value.startsWith('"') && mayBeUnscaled(value.text(), type)) {
+              throw new UnreadableEvent(
+                  "a decimal in base64 has its scale only in the schema: set Kafka Connect's"
+                      + " schemas.enable to true, or Debezium's decimal.handling.mode to string");
+            }
+            yield value.startsWith('{') ? SCALED : null;
+          }
+          default -> null;
+        };
+    return schema == null ? null : new Stored(schema, type);
+  }
+
+  /** Digits are base64 too. A decimal with places would have a point if it were written as text. */
+  private static boolean mayBeUnscaled(String text, SqlType column) {
+    return text.length() % 4 == 0
+        && BASE64.matcher(text).matches()
+        && !text.equalsIgnoreCase("Infinity")
+        && (column.scale() > 0 || !DIGITS.matcher(text).matches());
+  }
+
+  /** A value in another form, such as a decimal as a number, is left for its column to read. */
+  private void writeStored(JsonValue value, Stored stored) throws UnreadableEvent {
+    try {
+      ByteBuffer avro =
+          switch (stored.schema.getType()) {
+            case LONG -> value.startsWith('"') || value.isNull() ? null : encodeCount(value);
+            case BYTES -> value.startsWith('"') ? encodeBytes(null, value) : null;
+            default -> {
+              List<Member> parts = value.members();
+              yield parts == null
+                  ? null
+                  : encodeBytes(JsonValue.field(parts, "scale"), JsonValue.field(parts, "value"));
+            }
+          };
+      if (avro == null) {
+        out.addAsItIs(value.bytes, value.from, value.end - value.from);
+      } else {
+        @SuppressWarnings("ByteBufferBackingArray") // It was allocated here.
+        byte[] bytes = avro.array();
+        out.add(stored.schema, bytes, 0, avro.position(), stored.column);
+      }
+    } catch (IllegalArgumentException _) {
+      throw new UnreadableEvent(
+          "Kafka Connect writes a time as a whole number and bytes in base64, and this is "
+              + Wrappers.quoted(value.text()));
+    } catch (UnreadableAvro e) {
+      throw new UnreadableEvent(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static ByteBuffer encodeCount(JsonValue count) {
+    ByteBuffer avro = ByteBuffer.allocate(MAX_VARINT_BYTES);
+    ByteUtils.writeVarlong(Long.parseLong(count.text()), avro);
+    return avro;
+  }
+
+  private static ByteBuffer encodeBytes(@Nullable JsonValue scale, JsonValue base64) {
+    if (!base64.startsWith('"')) {
+      throw new IllegalArgumentException();
+    }
+    byte[] bytes = Base64.getDecoder().decode(base64.text());
+    ByteBuffer avro = ByteBuffer.allocate(2 * MAX_VARINT_BYTES + bytes.length);
+    if (scale != null) {
+      ByteUtils.writeVarint(Integer.parseInt(scale.text()), avro);
+    }
+    ByteUtils.writeVarint(bytes.length, avro);
+    return avro.put(bytes);
+  }
+}

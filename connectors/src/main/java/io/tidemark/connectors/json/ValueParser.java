@@ -1,0 +1,117 @@
+package io.tidemark.connectors.json;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.tidemark.types.LongVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Timestamps;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a field's text as PostgreSQL reads the column's type, and numbers as JSON means them: a
+ * whole number may have a point or an exponent, and a timestamp may be a count since 1970.
+ *
+ * @param timestampUnit what such a count is of, or null if the source does not say
+ */
+public record ValueParser(@Nullable TimeUnit timestampUnit) {
+  public static final ValueParser DEFAULT = new ValueParser(null);
+
+  /** The limits keep arithmetic on a number cheap. */
+  private static final Pattern NUMBER =
+      Pattern.compile("-?\\d{1,40}(\\.\\d{1,40})?([eE][-+]?\\d{1,3})?");
+
+  private static final int MAX_LONG_DIGITS = 18;
+  private static final int COMPACT_DATE_DIGITS = "20300131".length();
+  private static final int NANO_DIGITS = 3;
+
+  /** Appends one value, or throws a {@link SqlException} and appends nothing. */
+  void parse(SqlType type, byte[] text, int from, int length, Vector into) {
+    SqlType.Kind kind = type.kind();
+    boolean timestamp = kind == SqlType.Kind.TIMESTAMP || kind == SqlType.Kind.TIMESTAMPTZ;
+    BigDecimal count = timestamp || kind == SqlType.Kind.DATE ? number(text, from, length) : null;
+    if (count != null && timestamp && timestampUnit != null) {
+      ((LongVector) into).add(timestamp(count, timestampUnit));
+      return;
+    }
+    try {
+      if (count != null && (length != COMPACT_DATE_DIGITS || count.scale() != 0)) {
+        throw notAMoment(count, timestamp);
+      }
+      TextFormat.parse(type, text, from, length, into);
+    } catch (SqlException e) {
+      if (count != null) {
+        throw notAMoment(count, timestamp);
+      }
+      parseUnusual(type, text, from, length, into, e);
+    }
+  }
+
+  private static void parseUnusual(
+      SqlType type, byte[] text, int from, int length, Vector into, SqlException refusal) {
+    BigDecimal number =
+        switch (type.kind()) {
+          case SMALLINT, INTEGER, BIGINT -> number(text, from, length);
+          default -> null;
+        };
+    if (number != null && number.stripTrailingZeros().scale() <= 0) {
+      TextFormat.parse(type, number.toBigInteger().toString(), into);
+      return;
+    }
+    for (int at = from; at < from + length; at++) {
+      if (text[at] == 0) {
+        throw new SqlException(
+            SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+            "the character \\u0000 (NUL) cannot be converted to text");
+      }
+    }
+    throw refusal;
+  }
+
+  private static @Nullable BigDecimal number(byte[] text, int from, int length) {
+    long value = 0;
+    int at = from;
+    for (; at < from + length && text[at] >= '0' && text[at] <= '9'; at++) {
+      value = 10 * value + (text[at] - '0');
+    }
+    if (at == from + length && length > 0 && length <= MAX_LONG_DIGITS) {
+      return BigDecimal.valueOf(value);
+    }
+    if (at > from && at < from + length && text[at] == '-') {
+      // The usual dates end here.
+      return null;
+    }
+    String written = new String(text, from, length, ISO_8859_1);
+    return NUMBER.matcher(written).matches() ? new BigDecimal(written) : null;
+  }
+
+  private static long timestamp(BigDecimal count, TimeUnit unit) {
+    BigDecimal exact =
+        unit == TimeUnit.NANOSECONDS
+            ? count.movePointLeft(NANO_DIGITS)
+            : count.multiply(BigDecimal.valueOf(unit.toMicros(1)));
+    try {
+      long micros = exact.setScale(0, RoundingMode.HALF_EVEN).longValueExact();
+      return Timestamps.timestamp(Timestamps.dayOf(micros), Timestamps.microsOfDay(micros));
+    } catch (ArithmeticException _) {
+      throw Timestamps.outOfRange("timestamp");
+    }
+  }
+
+  private static SqlException notAMoment(BigDecimal count, boolean timestamp) {
+    String advice =
+        timestamp
+            ? "a timestamp only if the source's option timestamp_unit says what it counts"
+            : "no date: read it into an integer column, or into a timestamp with the option"
+                + " timestamp_unit";
+    return new SqlException(
+        SqlState.INVALID_TEXT_REPRESENTATION, "the number " + count + " is " + advice);
+  }
+}

@@ -1,0 +1,151 @@
+package io.tidemark.connectors.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.types.Column;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Notices events that are not the row itself, and so would give a row of NULLs. The readers only
+ * collect the signs of the names that they pass, and the few doubtful events are looked at here.
+ */
+final class Wrappers {
+  /** The sign of any field. */
+  static final int ANY = 1;
+
+  /** The sign of a column's field. */
+  static final int ROW = 2;
+
+  /** The sign of a field that is no column, and in which a known envelope keeps its row. */
+  static final int HOLDER = 4;
+
+  /** The sign of a field that such an envelope has beside the row. */
+  static final int LABEL = 8;
+
+  /** The sign of {@link #DELETED_FIELD} in an upsert source that has no such column. */
+  static final int MAY_DELETE = 16;
+
+  /** Marks a delete among events that Debezium has flattened. */
+  static final String DELETED_FIELD = "__deleted";
+
+  // Those of Kafka Connect, Debezium, CloudEvents, Maxwell, Canal and GoldenGate.
+  private static final List<String> HOLDERS = List.of("payload", "before", "after", "data");
+  private static final List<String> LABELS = List.of("schema", "op", "specversion", "table");
+  static final List<String> NAMES = Stream.concat(HOLDERS.stream(), LABELS.stream()).toList();
+
+  private static final int MAX_NAMES_SHOWN = 5;
+  private static final int MAX_NAME_CHARS = 64;
+
+  private final List<Column> columns;
+  private final ColumnNames names;
+
+  /** If there is just one, an event may well leave it out. */
+  private final int rowColumns;
+
+  Wrappers(List<Column> columns, ColumnNames names, int rowColumns) {
+    this.columns = columns;
+    this.names = names;
+    this.rowColumns = rowColumns;
+  }
+
+  static int signsOf(String name) {
+    return HOLDERS.contains(name) ? HOLDER : LABELS.contains(name) ? LABEL : 0;
+  }
+
+  /** Returns whether an event whose fields have these signs needs a closer look. */
+  static boolean inDoubt(int signs) {
+    return (signs & (ANY | ROW)) == ANY || (signs & (HOLDER | LABEL)) == (HOLDER | LABEL);
+  }
+
+  /** Returns why a doubtful event is not a row, or null if it is one. */
+  @Nullable String problem(JsonValue event, int signs) {
+    JsonNode fields = event.tree();
+    if (!fields.isObject()) {
+      return (signs & ROW) == 0 ? "none of the event's fields is a column of the source" : null;
+    }
+    BitSet found = new BitSet();
+    fields.propertyNames().stream()
+        .mapToInt(name -> names.find(name).column())
+        .filter(column -> column >= 0)
+        .forEach(found::set);
+    Predicate<String> missing =
+        name -> {
+          int column = names.find(name).column();
+          return column >= 0 && !found.get(column);
+        };
+    boolean change = fields.has("op") && (fields.has("before") || fields.has("after"));
+    for (Map.Entry<String, JsonNode> field : fields.properties()) {
+      ColumnNames.Match match = names.find(field.getKey());
+      boolean mayHold = (signs & ROW) == 0 ? match.column() < 0 : (match.signs() & HOLDER) != 0;
+      String column = mayHold ? nameWithin(field.getValue(), missing) : null;
+      if (column != null) {
+        return change ? changeEvent() : liesUnder(column, field.getKey());
+      }
+    }
+    if ((signs & ROW) != 0) {
+      return null;
+    }
+    return change ? changeEvent() : foreignFields(fields, found);
+  }
+
+  private @Nullable String foreignFields(JsonNode fields, BitSet found) {
+    for (String name : fields.propertyNames()) {
+      for (Column column : columns) {
+        if (names.find(name).column() < 0
+            && letters(name).equalsIgnoreCase(letters(column.name()))) {
+          return "the event spells column \"%s\" as %s: name the column like the field"
+              .formatted(column.name(), quoted(name));
+        }
+      }
+    }
+    if (!found.isEmpty() || rowColumns == 1) {
+      return null;
+    }
+    return fields.propertyNames().stream()
+        .limit(MAX_NAMES_SHOWN)
+        .map(Wrappers::quoted)
+        .collect(
+            Collectors.joining(
+                ", ", "none of the event's fields is a column of the source: it has ", ""));
+  }
+
+  /** Looks through objects, arrays and strings that hold an object's JSON. */
+  private static @Nullable String nameWithin(JsonNode value, Predicate<String> wanted) {
+    if (value.isString() && value.asString().startsWith("{")) {
+      byte[] text = value.asString().getBytes(UTF_8);
+      return nameWithin(new JsonValue(text, 0, text.length).tree(), wanted);
+    }
+    String name = value.propertyNames().stream().filter(wanted).findFirst().orElse(null);
+    for (JsonNode part : value) {
+      name = name != null ? name : nameWithin(part, wanted);
+    }
+    return name;
+  }
+
+  private static String changeEvent() {
+    return "the event is a change event, with its row under \"before\" or \"after\": read it with a"
+        + " PRIMARY KEY and envelope = 'debezium'";
+  }
+
+  private static String liesUnder(String column, String holder) {
+    return "the event has %s only inside its field %s, and columns are read from the top level"
+        .formatted(quoted(column), quoted(holder));
+  }
+
+  private static String letters(String name) {
+    return name.replace("_", "").replace("-", "").replace(" ", "");
+  }
+
+  /** Returns the start of a name, as a text that a table can hold. */
+  static String quoted(String name) {
+    String start = name.substring(0, Math.min(name.length(), MAX_NAME_CHARS));
+    return '"' + start.replace("\0", "\\u0000") + '"';
+  }
+}

@@ -1,0 +1,44 @@
+# Events that are not the row, and keys
+
+**Problem.** "Unknown fields are ignored" and "a missing field is NULL" together turned every wrapped event into a row of NULLs, with
+nothing rejected. Keys had two rules, one for upserts and one for `key_column`, and a binary key was parsed as `bytea`'s text.
+
+**Today.** Each field name carries a few bits, which the readers OR together. Only an event with no column, or with the pair of names that
+a known envelope has, is looked at again. Kafka Connect's wrapper is opened, and other envelopes are rejected with a reason. One class reads
+all keys.
+
+## Which events to reject
+
+These options were judged on example events, not timed.
+
+| option | what goes wrong |
+| --- | --- |
+| Only known wrappers | An envelope of the user's own, or names in camel case, still give NULLs. |
+| Any event with no column | A CloudEvent has an `id` of its own and passes. A source of one optional field loses its counts. |
+| Any event with a missing column somewhere inside | A `name` left out beside `"buyer": {"name": …}` is rejected, and every event needs a deep search. |
+| **No column, unless there is just one; or a missing column inside a known envelope** | An unknown envelope that shares a name with a column still passes. |
+
+A shape is never learned from a doubtful event. If a shape's first field is a column, every event that it reads has one, and the check
+costs nothing. Otherwise one more pass over the cursors notes which events have a column.
+
+## Connect's types
+
+Connect's JSON stores what its Avro stores, with bytes in base64. Each such value is encoded as Avro and given to the Avro reader, so
+there is one table of logical types. Without a schema, a decimal's scale could be taken from the column. That was not done: a column of
+`NUMERIC(12, 2)` over a table's `NUMERIC(12, 4)` would be a hundred times too large, in silence. `"1234"` is both a number and base64, so
+it is rejected in a column with places.
+
+## Placeholders for unchanged values
+
+Rejecting such an update leaves the stock beside the large value stale, so the operator that holds the old row fills the value in. It
+recognises the placeholder itself, which spares the events a further column. It cannot reject an event, so if it has no old row the
+placeholder stays visible. NULL would look like an answer.
+
+## Stored sources
+
+Under the new rule `"A"` in a `key_column` loses its quotes, and a view grouped by it would get a second row for the same key. Stored rows
+cannot be migrated, because views derive from them. So `CREATE SOURCE` records `key_version = '2'` where the rules differ, and a source
+without it keeps the first.
+
+**A wrong guess.** A registry's header seemed safe to strip from any key. But `LongSerializer` writes 3,224,115 as a zero, four more bytes
+and `123`. A header now needs an id other than zero, and eight bytes count as a framed number only if the value is not bare.
