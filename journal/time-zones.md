@@ -16,6 +16,18 @@ the gateway's text formats. In UTC nothing is rewritten, so those plans are the 
 Every cast and call passes through `Typing`, so two hooks cover all statements. The price is a plan for each zone
 in the cache, at most 32 for one text.
 
+## Cost
+
+One node, a million rows, three runs each on a busy machine, in milliseconds. Each row looks its offset up in
+Java's rules. Keeping the last stretch between two changes of the clocks would remove most of that, and is not built.
+
+| query | UTC | New York |
+| --- | --- | --- |
+| distinct `x::date` | 45 to 65 | 57 to 69 |
+| distinct `date_trunc('day', x)` | 31 to 39 | 86 to 176 |
+| `max(x + interval '1 day')` | 27 to 39 | 127 to 206 |
+| `sum(extract(hour from x))` | 52 to 75 | 54 to 72 |
+
 ## What was not obvious
 
 - `CET` is a zone with summer time in `SET`, and a fixed abbreviation in `AT TIME ZONE`. Plans spell the zone `:CET`.
