@@ -27,7 +27,6 @@ import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Packed;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
-import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -45,9 +44,6 @@ public final class Coordinator {
 
   /** A longer gap between ticks means that this process stood still. */
   private static final long STANDSTILL_NANOS = Duration.ofMillis(200).toNanos();
-
-  /** New pins are refused well before sources slow down, so that those granted can be kept. */
-  private static final double PIN_DISK_SHARE = 0.25;
 
   private final Platform platform;
   private final Network network;
@@ -234,11 +230,8 @@ public final class Coordinator {
           new Outcome.Done(Codec.encode(reporter.report(state, leader, register().voters())));
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, report));
     } else if (leader != null
-        && command instanceof Command.Pin
-        && workers.worstStrain().freeDiskShare() < PIN_DISK_SHARE) {
-      Outcome refusal =
-          new Outcome.Failed(
-              SqlState.INSUFFICIENT_RESOURCES, "a worker's disk is too full for another pin");
+        && command instanceof Command.Pin pin
+        && PinLimits.refusal(pin, state.history(), workers) instanceof Outcome.Failed refusal) {
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, refusal));
     } else if (leader != null && receipts.isNew(id)) {
       leader.submit(new LogRecord.Submitted(gateway, id, command));

@@ -8,6 +8,8 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -26,11 +28,20 @@ final class Gateways {
   /** A process that is heard for this long is alive, so the node's other processes are not. */
   private static final long SUCCESSION_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /**
+   * A gateway whose floor trails by more than this can send but not receive. All changes since the
+   * floor stay in memory, so the floor goes on without it, and the epochs that it knows are held.
+   */
+  private static final long DEAFNESS_NANOS = Duration.ofSeconds(4).toNanos();
+
   /** Stands for whichever process the log's lease belonged to. */
   private static final long INHERITED = 0;
 
   private final Clock clock;
   private final SortedMap<NodeId, SortedMap<Long, Lease>> leases = new TreeMap<>();
+
+  /** The latest epoch at each recent commit. */
+  private final NavigableMap<Long, Long> epochsByNanos = new TreeMap<>();
 
   private static final class Lease {
     final GatewayStatus status;
@@ -114,12 +125,30 @@ final class Gateways {
 
   /** Returns the oldest epoch that short queries may be reading. */
   long floor(long latestEpoch) {
-    // A gateway that has yet to hear of any epoch will start at the latest.
+    long now = clock.nanos();
+    epochsByNanos.put(now, latestEpoch);
+    Long oldestUseful = epochsByNanos.floorKey(now - DEAFNESS_NANOS);
+    if (oldestUseful != null) {
+      epochsByNanos.headMap(oldestUseful).clear();
+    }
+    // A gateway that has yet to hear of any epoch will start at the latest. So will a deaf one once
+    // it hears again, and it needs a moment to say so.
     return heard().stream()
-        .mapToLong(GatewayStatus::floor)
-        .filter(floor -> floor > 0)
+        .filter(status -> status.floor() > 0)
+        .mapToLong(
+            status -> isDeaf(status) ? epochBefore(Workers.SILENCE.toNanos()) : status.floor())
         .min()
         .orElse(latestEpoch);
+  }
+
+  private boolean isDeaf(GatewayStatus status) {
+    return status.floor() > 0 && status.floor() < epochBefore(DEAFNESS_NANOS);
+  }
+
+  /** Returns an epoch that was committed at least this long ago, or 0. */
+  private long epochBefore(long nanos) {
+    Map.Entry<Long, Long> entry = epochsByNanos.floorEntry(clock.nanos() - nanos);
+    return entry == null ? 0 : entry.getValue();
   }
 
   /**
@@ -141,7 +170,12 @@ final class Gateways {
   private Stream<Long> held(Lease lease, History history) {
     long latest = history.latest().epoch();
     if (isHeard(lease)) {
-      return Stream.concat(lease.status.held().stream(), Stream.of(latest));
+      GatewayStatus status = lease.status;
+      List<Long> known =
+          isDeaf(status)
+              ? history.readableEpochs(status.floor(), status.knowledge().epoch())
+              : List.of();
+      return Stream.of(status.held(), known, List.of(latest)).flatMap(List::stream);
     }
     if (lease.lastPossibleEpoch < 0) {
       lease.lastPossibleEpoch = latest;

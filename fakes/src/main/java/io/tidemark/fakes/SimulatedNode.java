@@ -17,6 +17,8 @@ public final class SimulatedNode {
 
   private final NodeId id;
   private final Consumer<Platform> program;
+  long diskReserveBytes;
+
   private final Simulation simulation;
   private final SplittableRandom random;
   private final SimulatedDisk disk;
@@ -36,6 +38,11 @@ public final class SimulatedNode {
 
   public NodeId id() {
     return id;
+  }
+
+  /** Has the node's later processes set this much of the disk aside, as real ones do. */
+  public void keepDiskReserve(long bytes) {
+    diskReserveBytes = bytes;
   }
 
   /** Returns the disk, which outlives the processes. */

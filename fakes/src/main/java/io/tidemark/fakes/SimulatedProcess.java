@@ -4,6 +4,7 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
+import io.tidemark.runtime.ReservingDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -26,7 +27,8 @@ final class SimulatedProcess implements Platform, Clock {
     this.simulation = simulation;
     this.random = random;
     endpoint = new Endpoint(node.id(), this, simulation.network());
-    disk = node.disk().usableWhile(() -> !ended);
+    Disk plain = node.disk().usableWhile(() -> !ended);
+    disk = node.diskReserveBytes == 0 ? plain : new ReservingDisk(plain, node.diskReserveBytes);
     // Like System.nanoTime, it may be negative, and means nothing to another process.
     nanosAtOrigin = random.nextLong(-1L << 50, 1L << 50);
   }

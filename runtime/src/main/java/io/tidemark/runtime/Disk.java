@@ -31,6 +31,11 @@ public interface Disk {
 
   long freeBytes();
 
+  /** Returns how many of the free bytes are kept for commits. Tables must not grow into them. */
+  default long reservedBytes() {
+    return 0;
+  }
+
   /** Returns all the bytes of a small file. */
   default byte[] readAll(String name) {
     try (File file = open(name)) {

@@ -32,7 +32,9 @@ public final class Pacing {
 
   /** Sources slow down as memory or disks run short, but epochs go on: only commits free either. */
   int eventsPerLane(Strain worst) {
-    return Math.max(TRICKLE_EVENTS, (int) (eventsPerLane * share(worst)));
+    return worst.freeDiskShare() == 0
+        ? 0
+        : Math.max(TRICKLE_EVENTS, (int) (eventsPerLane * share(worst)));
   }
 
   /** Takes note of the age of the oldest live event that has not been read. */

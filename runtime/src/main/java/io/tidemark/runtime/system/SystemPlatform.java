@@ -5,6 +5,7 @@ import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
+import io.tidemark.runtime.ReservingDisk;
 import io.tidemark.runtime.net.Address;
 import io.tidemark.runtime.net.Creation;
 import io.tidemark.runtime.net.CreationGuard;
@@ -34,6 +35,8 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   // A third and a sixth of the usual share of the CPU: enough to yield, not to starve.
   private static final int LANE_NICENESS = 5;
   private static final int BULK_NICENESS = 8;
+
+  private static final int DISK_BYTES_PER_RESERVED_BYTE = 32;
 
   private static final Logger LOG = LoggerFactory.getLogger(SystemPlatform.class);
 
@@ -82,6 +85,8 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   private final DataFolder folder;
   private final CreationGuard guard;
   private final NettyNetwork network;
+  private final long diskBytes;
+  private Disk disk;
 
   /**
    * Locks the data folder and starts listening. A halt ends the process.
@@ -104,6 +109,8 @@ public final class SystemPlatform implements Platform, AutoCloseable {
             new Identity(
                 Identity.FORMAT, settings.clusterId(), settings.node().name(), Creation.UNKNOWN));
     guard = new CreationGuard(folder.creation(), folder::record);
+    disk = folder.disk();
+    diskBytes = settings.dataFolder().toFile().getTotalSpace();
     try {
       network =
           new NettyNetwork(
@@ -147,7 +154,12 @@ public final class SystemPlatform implements Platform, AutoCloseable {
 
   @Override
   public Disk disk() {
-    return folder.disk();
+    return disk;
+  }
+
+  /** Sets some of the disk aside for when it is full. Call it before any role starts. */
+  public void keepDiskReserve(long bytes) {
+    disk = new ReservingDisk(disk, Math.min(bytes, diskBytes / DISK_BYTES_PER_RESERVED_BYTE));
   }
 
   @Override

@@ -126,8 +126,6 @@ final class Console {
   private static void execute(Statement statement, String sql, ArrayNode results)
       throws SQLException {
     statement.setEscapeProcessing(false);
-    // The driver has sent the zone of this machine, which is not the user's.
-    statement.execute("SET TIME ZONE 'UTC'");
     statement.setMaxRows(MAX_ROWS + 1);
     for (boolean hasRows = statement.execute(sql);
         hasRows || statement.getLargeUpdateCount() >= 0;

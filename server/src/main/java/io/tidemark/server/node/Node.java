@@ -22,6 +22,11 @@ public final class Node implements AutoCloseable {
   /** How long a stopping gateway waits for statements and transactions to end. */
   private static final Duration SESSION_GRACE = Duration.ofSeconds(4);
 
+  /** The disk's reserve must hold the epochs under way, whose size the memory bounds. */
+  private static final int MEMORY_PER_RESERVED_BYTE = 64;
+
+  private static final long MAX_DISK_RESERVE_BYTES = 128 << 20;
+
   private final SystemPlatform platform;
   private final Attendance attendance;
   private final Optional<Gateway> gateway;
@@ -68,6 +73,8 @@ public final class Node implements AutoCloseable {
   public static Node start(NodeConfig config, Optional<InetSocketAddress> httpAddress) {
     SystemPlatform platform = platform(config);
     try {
+      platform.keepDiskReserve(
+          Math.min(config.memoryBytes() / MEMORY_PER_RESERVED_BYTE, MAX_DISK_RESERVE_BYTES));
       Attendance attendance = new Attendance(platform, config);
       Optional<Cluster> client =
           Roles.start(config, platform, new StandardConnectors(platform), attendance);

@@ -83,7 +83,7 @@ final class Compactor {
     int written = 0;
     for (Copy copy : oldestFirst(all)) {
       boolean isItsTurn = logged - pacedUpTo >= step;
-      if (isDue(copy, isItsTurn, allowance)) {
+      if (isDue(copy, isItsTurn, allowance) && fits(copy)) {
         pacedUpTo += isItsTurn ? step : 0;
         checkpoint(copy, allowance);
         if (++written == CHECKPOINTS_PER_SAVE) {
@@ -116,6 +116,13 @@ final class Compactor {
     }
     return heldBytes > allowance + allowance / FILES_PER_ALLOWANCE
         && copy.tail().position() - copy.neededFrom > allowance / 2;
+  }
+
+  /** A write that fails would take the store out of service, and with it the commit of a DROP. */
+  private boolean fits(Copy copy) {
+    Size size = copy.state.size();
+    long dataBytes = size.liveBytes() + size.pinnedBytes();
+    return files.hasRoomFor(dataBytes + dataBytes / 4, copy.state.stack().fileBytes());
   }
 
   private boolean isStuck(Copy copy, long allowance) {

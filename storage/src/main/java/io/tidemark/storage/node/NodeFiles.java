@@ -67,14 +67,23 @@ final class NodeFiles {
     }
   }
 
-  /** Returns the disk's free bytes as last measured. */
+  /** Returns the free bytes that tables may grow into, as last measured. */
   long freeBytes() {
-    return freeBytes;
+    return Math.max(0, freeBytes - folder.reservedBytes());
   }
 
   long measureFreeBytes() {
     freeBytes = folder.freeBytes();
-    return freeBytes;
+    return freeBytes();
+  }
+
+  /**
+   * Tells whether a new segment fits. Checkpoints free the log, so they may take most of the
+   * reserve, and all of it for a moment if they replace larger files.
+   */
+  boolean hasRoomFor(long segmentBytes, long replacedBytes) {
+    long keptBytes = segmentBytes <= replacedBytes ? 0 : folder.reservedBytes() / 8;
+    return segmentBytes + keptBytes <= folder.freeBytes();
   }
 
   @Nullable StorageFailure failure() {
