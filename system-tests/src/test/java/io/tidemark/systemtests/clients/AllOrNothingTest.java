@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.testkit.LocalCluster;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -93,6 +98,25 @@ class AllOrNothingTest {
     }
   }
 
+  @Test
+  void aMalformedCloseBeforeSyncUndoesTheWrite() throws IOException, SQLException {
+    try (Connection client = cluster.connect(0);
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.sqlPort(0))) {
+      run(client, "CREATE TABLE untouched (n int)");
+      DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+      send(out, "", "\0\3\0\0user\0tidemark\0\0");
+      send(out, "P", "\0INSERT INTO untouched VALUES (1)\0\0\0");
+      send(out, "B", "\0".repeat(8));
+      send(out, "E", "\0".repeat(5));
+      send(out, "C", "neither a portal nor a statement\0");
+      send(out, "S", "");
+      send(out, "X", "");
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1))
+          .contains("08P01");
+      assertThat(column(client, "SELECT n FROM untouched")).isEmpty();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -110,6 +134,12 @@ class AllOrNothingTest {
     try (Connection client = cluster.connect(0)) {
       assertThat(failure(client, sql).getMessage()).doesNotContainIgnoringCase("hunter2");
     }
+  }
+
+  private static void send(DataOutputStream out, String type, String body) throws IOException {
+    out.writeBytes(type);
+    out.writeInt(Integer.BYTES + body.length());
+    out.writeBytes(body);
   }
 
   private static void run(Connection client, String sql) throws SQLException {
