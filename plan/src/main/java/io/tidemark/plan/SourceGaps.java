@@ -16,7 +16,8 @@ public record SourceGaps(List<Gap> gaps, long acceptedMillis) {
 
   public SourceGaps then(SourceGaps later) {
     return new SourceGaps(
-        Stream.concat(gaps.stream(), later.gaps.stream()).toList(), later.acceptedMillis);
+        Stream.concat(gaps.stream(), later.gaps.stream()).distinct().toList(),
+        later.acceptedMillis);
   }
 
   /** Returns offsets, by partition, that lie past all gaps. */

@@ -6,6 +6,7 @@ import io.tidemark.connectors.SourceMonitor.Found;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SourceGaps;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewOptions;
 import io.tidemark.protocol.SourceProgress;
@@ -37,6 +38,7 @@ final class BuildStarts {
   private final Function<RelationId, @Nullable Found> logs;
   private final Map<RelationId, SortedMap<RelationId, long[]>> starts = new HashMap<>();
   private final Map<RelationId, Set<Count>> counts = new HashMap<>();
+  private final SortedMap<RelationId, SourceGaps> gaps = new TreeMap<>();
   private final Set<RelationId> lacking = new LinkedHashSet<>();
   private final Set<String> causes = new LinkedHashSet<>();
 
@@ -98,6 +100,13 @@ final class BuildStarts {
           }
         });
     return recorded;
+  }
+
+  /**
+   * Returns the records that the build lets upsert sources go on without, for all later views too.
+   */
+  SortedMap<RelationId, SourceGaps> gaps() {
+    return gaps;
   }
 
   /** Returns why the build must not start, if it would lack events without leave to. */
@@ -169,12 +178,27 @@ final class BuildStarts {
     SourceProgress progress = progress(source);
     Found log = logs.apply(source);
     boolean unread = Arrays.equals(progress.offsets(), progress.origins());
-    return withinLog(
-        view,
-        source,
-        log != null && log.chosen() == null && unread
-            ? originsOf(catalog.get(source), log)
-            : progress.offsets());
+    SourceGaps known = ((Relation.Source) catalog.get(source)).gaps();
+    if (!known.gaps().isEmpty() && !acceptsLoss(view)) {
+      lack(view, "source %s has gone on without part of its history".formatted(name(source)));
+    }
+    long[] needed =
+        known.past(
+            log != null && log.chosen() == null && unread
+                ? originsOf(catalog.get(source), log)
+                : progress.offsets());
+    long[] start = withinLog(view, source, needed);
+    List<SourceGaps.Gap> lost = Offsets.gaps(needed, start);
+    if (!lost.isEmpty()) {
+      gaps.put(source, new SourceGaps(lost, known.acceptedMillis()));
+    }
+    return start;
+  }
+
+  private boolean acceptsLoss(Relation.View view) {
+    return build.replaces().isEmpty()
+        ? ViewOptions.acceptMissingHistory(view.options())
+        : build.discards();
   }
 
   private long[] withinLog(Relation.View view, RelationId source, long[] needed) {
@@ -184,11 +208,7 @@ final class BuildStarts {
       return needed;
     }
     List<Integer> gone = Offsets.behind(needed, log.starts());
-    boolean accepted =
-        build.replaces().isEmpty()
-            ? ViewOptions.acceptMissingHistory(view.options())
-            : build.discards();
-    if (!gone.isEmpty() && !accepted) {
+    if (!gone.isEmpty() && !acceptsLoss(view)) {
       lack(
           view,
           "the history of source %s is gone from partitions %s".formatted(name(source), gone));

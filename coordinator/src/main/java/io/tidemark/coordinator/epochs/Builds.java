@@ -195,8 +195,8 @@ final class Builds {
     }
     course.starts.putAll(starts.of(view));
     SortedMap<RelationId, List<Long>> recorded = starts.toRecord(view);
-    if (!recorded.isEmpty()) {
-      log.accept(new LogRecord.StartBuild(view.id(), recorded));
+    if (!recorded.isEmpty() || !starts.gaps().isEmpty()) {
+      log.accept(new LogRecord.StartBuild(view.id(), recorded, starts.gaps()));
     }
     return course;
   }

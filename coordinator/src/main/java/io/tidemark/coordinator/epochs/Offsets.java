@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.plan.SourceGaps;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,6 +33,13 @@ final class Offsets {
     return IntStream.range(0, Math.min(offsets.length, others.length))
         .mapToLong(p -> Math.min(offsets[p], others[p]))
         .toArray();
+  }
+
+  /** Returns what lies between the offsets and others that are later. */
+  static List<SourceGaps.Gap> gaps(long[] offsets, long[] others) {
+    return behind(offsets, others).stream()
+        .map(p -> new SourceGaps.Gap(p, offsets[p], others[p]))
+        .toList();
   }
 
   /** Returns the partitions in which the offsets lie before the others. */

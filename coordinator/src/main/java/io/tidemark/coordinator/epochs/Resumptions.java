@@ -64,7 +64,8 @@ public final class Resumptions {
     }
     SourceProgress progress = state.history().latest().sources().get(source.id());
     if (progress == null
-        || !Builds.hasPublishedReader(state.history().newestCatalog(), source.id())) {
+        || !(resume.skipsGaps()
+            || Builds.hasPublishedReader(state.history().newestCatalog(), source.id()))) {
       // Its first view decides where it goes on.
       return request;
     }
@@ -92,8 +93,7 @@ public final class Resumptions {
     long[] offsets = source.gaps().past(progress.offsets());
     List<Integer> gone = Offsets.behind(offsets, found.starts());
     if (resume.skipsGaps()) {
-      List<SourceGaps.Gap> gaps =
-          gone.stream().map(p -> new SourceGaps.Gap(p, offsets[p], found.starts()[p])).toList();
+      List<SourceGaps.Gap> gaps = Offsets.gaps(offsets, found.starts());
       return new LogRecord.SkipGaps(request, source.id(), new SourceGaps(gaps, clock.wallMillis()));
     }
     return gone.isEmpty()

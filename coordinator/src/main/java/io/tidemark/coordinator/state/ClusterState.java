@@ -6,6 +6,7 @@ import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SourceGaps;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
@@ -242,18 +243,24 @@ public final class ClusterState {
 
   private List<Reply> skipGaps(LogRecord.SkipGaps skip) {
     LogRecord.Submitted request = skip.request();
-    Catalog catalog = history.newestCatalog();
-    if (receiptsOf(request.gateway(), request.id()).isNew(request.id())
-        && catalog.find(skip.source()).orElse(null) instanceof Relation.Source source) {
-      history.define(catalog.updating(source.skipping(skip.gaps())));
+    if (receiptsOf(request.gateway(), request.id()).isNew(request.id())) {
+      addGaps(skip.source(), skip.gaps());
     }
     return apply(request);
+  }
+
+  private void addGaps(RelationId id, SourceGaps gaps) {
+    Catalog catalog = history.newestCatalog();
+    if (catalog.find(id).orElse(null) instanceof Relation.Source source) {
+      history.define(catalog.updating(source.skipping(gaps)));
+    }
   }
 
   private void startBuild(LogRecord.StartBuild start) {
     Catalog catalog = history.newestCatalog();
     if (catalog.find(start.view()).orElse(null) instanceof Relation.View view && view.building()) {
       history.define(catalog.updating(view.startingAt(start.starts())));
+      start.gaps().forEach(this::addGaps);
     }
   }
 

@@ -53,8 +53,14 @@ public sealed interface LogRecord {
       NodeId gateway, RequestId id, Membership.@Nullable Change change, Outcome outcome)
       implements LogRecord {}
 
-  /** Records the offsets from which a building view counts its sources. */
-  record StartBuild(RelationId view, SortedMap<RelationId, List<Long>> starts)
+  /**
+   * Records the offsets from which a building view counts its sources, and what upsert sources skip
+   * for it.
+   */
+  record StartBuild(
+      RelationId view,
+      SortedMap<RelationId, List<Long>> starts,
+      SortedMap<RelationId, SourceGaps> gaps)
       implements LogRecord {}
 
   /** Publishes the build that adds a view, or drops all of it because it cannot catch up. */

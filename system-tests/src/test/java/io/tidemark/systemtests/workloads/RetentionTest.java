@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.systemtests.recovery.Rows;
+import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.sql.Statement;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -23,6 +25,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -35,12 +38,14 @@ class RetentionTest {
   private static final String PRICES = "sku text PRIMARY KEY, amount int";
   private static final String UPSERT = ", envelope = 'upsert'";
 
+  private static Path home;
   private static KafkaBroker kafka;
   private static KafkaProducer<String, String> producer;
   private static LocalCluster cluster;
 
   @BeforeAll
   static void start(@TempDir Path dir) {
+    home = dir;
     kafka = KafkaBroker.start(dir.resolve("kafka"));
     producer =
         new KafkaProducer<>(
@@ -102,15 +107,29 @@ class RetentionTest {
   }
 
   @Test
-  void aViewThatStartedLateIsReplacedFromItsOwnStartAlsoAfterARestart() throws Exception {
+  void aViewThatStartedLateIsReplacedFromItsOwnStartAlsoAfterARestore(@TempDir Path backup)
+      throws Exception {
     sales("b");
     run("CREATE MATERIALIZED VIEW b_all AS SELECT sum(amount) FROM b");
     expire("b", 1);
     run(
         "CREATE MATERIALIZED VIEW b_late WITH (history = 'available') AS SELECT sum(amount) FROM b");
-    cluster.killAll();
-    cluster.restart();
+    Commands.run(
+            Commands.tidemark(
+                "backup", "--gateway=" + cluster.sqlPort(0), "--dir=" + backup.resolve("all")))
+        .checkedOutput();
+    cluster.close();
+    cluster =
+        LocalCluster.start(
+            home.resolve("restored"),
+            LocalCluster.Options.SMALL,
+            Map.of(),
+            "--restore=" + backup.resolve("all"));
 
+    assertThat(
+            refusal(
+                "CREATE OR REPLACE MATERIALIZED VIEW b_all WITH (history = 'available') AS SELECT count(*) FROM b"))
+        .contains("b_all");
     run("CREATE OR REPLACE MATERIALIZED VIEW b_late AS SELECT 2 * sum(amount) AS sum FROM b");
     assertThat(rows("TABLE b_late")).containsExactly("100");
     assertThat(
@@ -134,6 +153,40 @@ class RetentionTest {
     assertThat(refusal(replace.formatted("c_direct", "c_anew"))).contains("c_direct", "c_above");
     assertThat(refusal(replace.formatted("c_above", "c"))).contains("c_above");
     assertThat(rows("TABLE c_above")).containsExactly("1000");
+  }
+
+  @Test
+  void retentionThatStrikesDuringABuildLosesNothing() throws Exception {
+    int events = 500_000;
+    kafka.createTopic("long", 1);
+    for (int event = 0; event < events; event++) {
+      var _ =
+          producer.send(
+              new ProducerRecord<>(
+                  "long", "{\"amount\": 1, \"note\": \"%0100d\"}".formatted(event)));
+    }
+    producer.flush();
+    run(source("long", "long", "amount int", ""));
+    String total =
+        "CREATE OR REPLACE MATERIALIZED VIEW long_total WITH (history = 'available') AS SELECT %s AS n FROM long";
+    run(total.formatted("count(*)"));
+    await("long", events - 1);
+
+    CompletableFuture<@Nullable SQLException> replace =
+        CompletableFuture.supplyAsync(() ->
+            catchThrowableOfType(SQLException.class, () -> run(total.formatted("sum(amount)"))));
+    while (!replace.isDone() && rows("SELECT name FROM tidemark.builds").isEmpty()) {
+      Thread.sleep(5);
+    }
+    expire("long", events - 1);
+
+    // The build may also win the race, and then it has read everything.
+    SQLException failure = replace.get();
+    if (failure != null) {
+      assertThat(failure.getSQLState()).isEqualTo("55000");
+      assertThat(failure.getMessage()).contains("long_total");
+    }
+    assertThat(rows("TABLE long_total")).containsExactly("" + events);
   }
 
   @Test
@@ -164,6 +217,10 @@ class RetentionTest {
     run("CREATE MATERIALIZED VIEW f AS TABLE compacted");
     assertThat(rows("SELECT sum(amount) FROM e UNION ALL SELECT sum(amount) FROM f"))
         .containsExactly("6", "6");
+    assertThat(rows("SELECT * FROM tidemark.source_gaps WHERE source IN ('expired', 'compacted')"))
+        .containsExactly("expired|0|0|1");
+    run("DROP MATERIALIZED VIEW e");
+    refusal("CREATE MATERIALIZED VIEW e AS TABLE expired");
   }
 
   @Test
@@ -205,7 +262,8 @@ class RetentionTest {
     await("g", last);
     run("ALTER SOURCE g RESUME WITH (history = 'available')");
     assertThat(rows("TABLE g_total")).containsExactly("1004");
-    assertThat(rows("TABLE tidemark.source_gaps")).containsExactly("g|0|2|4");
+    assertThat(rows("SELECT * FROM tidemark.source_gaps WHERE source = 'g'"))
+        .containsExactly("g|0|2|4");
   }
 
   @Test
