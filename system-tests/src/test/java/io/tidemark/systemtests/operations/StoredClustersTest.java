@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.systemtests.recovery.Rows;
 import io.tidemark.testkit.Commands;
-import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,7 +14,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,7 +21,6 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Opens the clusters and backups that releases have stored. {@code -Dstore=VERSION} adds this
@@ -31,10 +28,6 @@ import tools.jackson.databind.json.JsonMapper;
  */
 @Timeout(180)
 class StoredClustersTest {
-  private static final Path STORED = Commands.home().resolve("system-tests/stored");
-  private static final LocalCluster.Options OPTIONS =
-      new LocalCluster.Options(3, 0, "1g", 4, "", "");
-  private static final Pattern PORT = Pattern.compile("(?<=basePort\" : |127\\.0\\.0\\.1:)\\d+");
   private static final String ORDERS = "SELECT sum(orders) FROM by_seller";
 
   /** Views over the table {@code t}, with every kind of state. */
@@ -51,31 +44,21 @@ class StoredClustersTest {
   @TempDir Path dir;
 
   static List<Path> archives() throws IOException {
-    try (Stream<Path> files = Files.list(STORED)) {
-      return files.toList();
-    }
+    return StoredArchives.in(StoredArchives.HOME);
   }
 
   @ParameterizedTest
   @MethodSource("archives")
   void clusterAndBackupOpenWholeAndGoOn(Path archive) throws Exception {
-    Commands.run("tar", "-xzf", archive.toString(), "-C", dir.toString()).checkedOutput();
-    int port = FreePorts.range(30);
-    Path description = dir.resolve("cluster/cluster.json");
-    String stored = Files.readString(description);
-    int shift = port - JsonMapper.shared().readTree(stored).get("basePort").asInt();
-    Files.writeString(
-        description,
-        PORT.matcher(stored).replaceAll(found -> "" + (Integer.parseInt(found.group()) + shift)));
-
-    try (LocalCluster cluster =
-        LocalCluster.start(
-            dir.resolve("cluster"), new LocalCluster.Options(3, port, "1g", 4, "", ""))) {
+    try (LocalCluster cluster = StoredArchives.start(archive, dir)) {
       check(cluster);
     }
     try (LocalCluster cluster =
         LocalCluster.start(
-            dir.resolve("restored"), OPTIONS, Map.of(), "--restore=" + dir.resolve("backup"))) {
+            dir.resolve("restored"),
+            StoredArchives.OPTIONS,
+            Map.of(),
+            "--restore=" + dir.resolve("backup"))) {
       check(cluster);
     }
   }
@@ -83,7 +66,7 @@ class StoredClustersTest {
   @Test
   @EnabledIfSystemProperty(named = "store", matches = ".+")
   void store() throws Exception {
-    try (LocalCluster cluster = LocalCluster.start(dir.resolve("cluster"), OPTIONS);
+    try (LocalCluster cluster = LocalCluster.start(dir.resolve("cluster"), StoredArchives.OPTIONS);
         Connection sql = cluster.connect(0)) {
       run(
           sql,
@@ -109,20 +92,8 @@ class StoredClustersTest {
           .checkedOutput();
       cluster.killAll();
     }
-    Path archive = Files.createDirectories(STORED).resolve(System.getProperty("store") + ".tar.gz");
-    Commands.run(
-            "tar",
-            "-czf",
-            archive.toString(),
-            "-C",
-            dir.toString(),
-            "rows.txt",
-            "backup",
-            "cluster/cluster.json",
-            "cluster/node1",
-            "cluster/node2",
-            "cluster/node3")
-        .checkedOutput();
+    StoredArchives.pack(
+        dir, StoredArchives.HOME.resolve(System.getProperty("store") + ".tar.gz"), "rows.txt");
   }
 
   private void check(LocalCluster cluster) throws Exception {
