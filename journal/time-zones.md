@@ -34,4 +34,6 @@ Java's rules. Keeping the last stretch between two changes of the clocks would r
 - The other settings that change results were already refused. Only `TimeZone` was ignored.
 - A view's `now()` filter needs a function of time that never falls, and `now() - INTERVAL '1 day'` falls twice a
   year in New York. Refusing it would have broken that filter for each JDBC client outside UTC. Exact results need
-  several lifetimes for a row. The limit now stands still in that hour, which the manual says.
+  several lifetimes for a row. The first answer let the limit stand still in that hour and said so in the manual, which
+  is still a wrong answer twice a year. `ClockFalls` now finds the falls near a row's limit by looking every five minutes, once for
+  each day, and only the rows whose value lies inside a fall get several lifetimes.

@@ -9,7 +9,6 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.text.Zone;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -77,7 +76,7 @@ class TimeFilterTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"2027-03-13T00:00:00Z", "2027-11-06T00:00:00Z"})
-  void localDaysAreFollowedWhenTheClocksChange(String start) {
+  void localTimeIsFollowedWhenTheClocksChange(String start) {
     List<String> conditions =
         List.of(
             "ts::date = current_date",
@@ -85,6 +84,10 @@ class TimeFilterTest {
             "ts >= date_trunc('day', now()) - INTERVAL '1 day'",
             "ts < date_trunc('day', now()) - INTERVAL '1 month -29 days'",
             "ts >= date_trunc('hour', now())",
+            "ts > now() - INTERVAL '1 day'",
+            "ts <= now() + INTERVAL '1 day 10 minutes'",
+            "ts::timestamp BETWEEN localtimestamp - INTERVAL '40 minutes' AND localtimestamp",
+            "ts::date = (localtimestamp - INTERVAL '89 minutes')::date",
             "ts >= date_trunc('day', now() AT TIME ZONE 'Cuba') AT TIME ZONE 'Cuba'");
     Instant first = Instant.parse(start);
     engine.at(first);
@@ -99,24 +102,6 @@ class TimeFilterTest {
       engine.at(first.plus(Duration.ofMinutes(30L * step))).step();
       compareBuiltViews();
     }
-  }
-
-  @Test
-  void aLimitOnLocalTimeStandsStillWhileAnHourIsRepeated() {
-    Instant change = Instant.parse("2027-11-07T06:00:00Z");
-    engine.at(change.minus(Duration.ofHours(2)));
-    viewInNewYork("v", "ts > now() - INTERVAL '1 day'");
-    // From 00:15 to 03:45 on the day before.
-    for (int step = 0; step < 8; step++) {
-      engine.insert("bag", "0," + change.plus(Duration.ofMinutes(30L * step - 1545)) + ",");
-    }
-    engine.commit();
-    List<Integer> counts = new ArrayList<>();
-    for (int step = -4; step <= 5; step++) {
-      engine.at(change.plus(Duration.ofMinutes(30L * step))).step();
-      counts.add(engine.rows((Relation.View) engine.relation("v")).size());
-    }
-    assertThat(counts).containsExactly(8, 7, 6, 5, 4, 4, 4, 3, 2, 1);
   }
 
   private void viewInNewYork(String name, String condition) {

@@ -31,9 +31,6 @@ public final class Zoning {
   /** Adds an interval to an instant, with its days and months counted in a zone. */
   public static final String ADD = "add" + IN_ZONE;
 
-  /** Is {@code timezone}, but its result never falls as its argument rises. */
-  public static final String STEADY_TIMEZONE = "steady timezone";
-
   private Zoning() {}
 
   /** Returns the name of the function that casts its first argument in the zone of its second. */

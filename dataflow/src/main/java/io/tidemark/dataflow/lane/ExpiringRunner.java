@@ -71,16 +71,8 @@ final class ExpiringRunner implements NodeRunner {
     appointments.clear();
     presentCounts.clear();
     for (int row = 0; row < batch.size(); row++) {
-      long start = lifetimes.start(row);
-      long end = lifetimes.end(row);
-      boolean ahead = end > Math.max(start, now);
-      Counts.append(presentCounts, ahead && start <= now ? batch.weight(row) : 0);
-      if (ahead && start > now) {
-        appointments.add(start, row, batch.weight(row));
-      }
-      if (ahead && end != Lifetimes.NEVER) {
-        appointments.add(end, row, -batch.weight(row));
-      }
+      boolean isThere = lifetimes.schedule(batch, row, now, appointments);
+      Counts.append(presentCounts, isThere ? batch.weight(row) : 0);
     }
     agenda.add(appointments, rows, now, turn.state());
     audience.publish(presentCounts.hasNulls ? leaving.decode(rows, presentCounts) : batch);

@@ -6,20 +6,23 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 
-/** Finds when a function of the time, which never falls, first reaches a value. */
+/** Finds when a function of the time reaches a value. It rises, apart from its rare falls. */
 final class ClockInverse {
   /** Epochs have times from 1970 to some thousands of years later. */
   private static final long LAST_MICROS = 1L << 58;
 
   private static final int MAX_KNOWN_STEPS = 1024;
 
-  private final Evaluator clock;
-  private final LongVector time = new LongVector();
+  private final LongUnaryOperator clock;
+  private final ClockFalls falls;
   private final long firstValue;
   private final long lastValue;
   private final boolean onlyShifts;
@@ -37,15 +40,75 @@ final class ClockInverse {
   }
 
   ClockInverse(Expr function) {
-    clock = Evaluator.strict(List.of(function));
+    clock = compile(function);
+    falls = new ClockFalls(function);
     firstValue = valueAt(0);
     lastValue = valueAt(LAST_MICROS);
     onlyShifts = onlyShifts(function);
     countsMicros = function.type().kind() != SqlType.Kind.DATE;
   }
 
-  /** Returns the time, which is {@link Lifetimes#NEVER} for a value that it never reaches. */
-  long firstReaching(long value) {
+  /** Makes a function of the time callable, from one thread. */
+  static LongUnaryOperator compile(Expr function) {
+    Evaluator evaluator = Evaluator.strict(List.of(function));
+    LongVector time = new LongVector();
+    Batch row = new Batch(new Vector[] {time}, 1);
+    return timeMicros -> {
+      time.clear();
+      time.add(timeMicros);
+      return ((LongVector) evaluator.evaluate(row).column(0)).values[0];
+    };
+  }
+
+  /**
+   * Returns a time at which a test starts to hold, between one where it fails and one where not.
+   */
+  static long first(long failsMicros, long holdsMicros, LongPredicate test) {
+    while (holdsMicros - failsMicros > 1) {
+      long middle = (failsMicros + holdsMicros) / 2;
+      if (test.test(middle)) {
+        holdsMicros = middle;
+      } else {
+        failsMicros = middle;
+      }
+    }
+    return holdsMicros;
+  }
+
+  /** Tells whether the function, having reached the value at this time, does so at others too. */
+  boolean reachesRepeatedly(long value, long reachedMicros) {
+    if (falls.areImpossible() || reachedMicros == 0 || reachedMicros == Lifetimes.NEVER) {
+      return false;
+    }
+    for (ClockFalls.Fall fall : falls.near(reachedMicros)) {
+      if (fall.after() < value && value <= fall.before()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the times at which the function reaches the value and falls below it, in turn. */
+  List<Long> crossings(long value) {
+    long reachedMicros = reaching(value);
+    if (!reachesRepeatedly(value, reachedMicros)) {
+      return List.of(reachedMicros);
+    }
+    List<Long> times = new ArrayList<>();
+    long below = 0;
+    for (ClockFalls.Fall fall : falls.near(reachedMicros)) {
+      if (fall.after() < value && value <= fall.before()) {
+        times.add(first(below, fall.timeMicros() - 1, at -> valueAt(at) >= value));
+        below = fall.timeMicros();
+        times.add(below);
+      }
+    }
+    times.add(first(below, LAST_MICROS, at -> valueAt(at) >= value));
+    return times;
+  }
+
+  /** Returns a time at which it rises to the value, or {@link Lifetimes#NEVER}. */
+  long reaching(long value) {
     if (value <= firstValue || value > lastValue) {
       return value <= firstValue ? 0 : Lifetimes.NEVER;
     }
@@ -77,28 +140,17 @@ final class ClockInverse {
   }
 
   private Step search(long value) {
-    long before = 0;
-    long reached = LAST_MICROS;
-    while (reached - before > 1) {
-      long middle = (before + reached) / 2;
-      if (valueAt(middle) >= value) {
-        reached = middle;
-      } else {
-        before = middle;
-      }
-    }
+    long reached = first(0, LAST_MICROS, at -> valueAt(at) >= value);
     if (knownSteps.size() == MAX_KNOWN_STEPS) {
       knownSteps.clear();
     }
-    Step step = new Step(reached, valueAt(before), valueAt(reached));
+    Step step = new Step(reached, valueAt(reached - 1), valueAt(reached));
     knownSteps.put(step.value(), step);
     return step;
   }
 
   private long valueAt(long timeMicros) {
-    time.clear();
-    time.add(timeMicros);
-    return ((LongVector) clock.evaluate(new Batch(new Vector[] {time}, 1)).column(0)).values[0];
+    return clock.applyAsLong(timeMicros);
   }
 
   private static boolean onlyShifts(Expr expr) {

@@ -3,7 +3,6 @@ package io.tidemark.dataflow.time;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.expression.Evaluator;
-import io.tidemark.expression.Functions;
 import io.tidemark.expression.Zoning;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Interval;
@@ -18,8 +17,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * A comparison of a function of {@code now()} with a value of the row. The function never falls as
- * time passes, so the condition holds for one stretch of time.
+ * A comparison of a function of {@code now()} with a value of the row. The function rises as time
+ * passes, so the condition holds for one stretch of time, or a few around a change of the clocks.
  *
  * @param clock the function, in which column 0 stands for {@code now()}
  * @param comparison has the clock on its left
@@ -102,36 +101,7 @@ public record TimeCondition(Expr clock, String comparison, Expr value) {
         || !keepsOrder(expr, moving.getFirst())) {
       throw misuse();
     }
-    return steady(expr.mapChildren(child -> child instanceof Expr.Literal ? child : clock(child)));
-  }
-
-  /** Local time falls when summer time ends. The function waits for it to catch up instead. */
-  private static Expr steady(Expr expr) {
-    if (!(expr instanceof Expr.Call(String function, List<Expr> arguments, _))) {
-      return expr;
-    }
-    if (function.equals("timezone")
-        && arguments.getFirst().type().kind() != SqlType.Kind.INTERVAL) {
-      return Functions.call(Zoning.STEADY_TIMEZONE, arguments);
-    }
-    if (!function.equals(Zoning.ADD)) {
-      return expr;
-    }
-    Interval by = interval(arguments.get(1));
-    Expr zone = arguments.getLast();
-    Expr time = arguments.getFirst();
-    time = by.months() == 0 ? time : plusLocal(time, by.months() + " months", zone);
-    time = by.days() == 0 ? time : plusLocal(time, by.days() + " days", zone);
-    return plus(time, by.micros() + " microseconds");
-  }
-
-  private static Expr plusLocal(Expr instant, String span, Expr zone) {
-    Expr local = Functions.call(Zoning.STEADY_TIMEZONE, List.of(zone, instant));
-    return Functions.call(Zoning.STEADY_TIMEZONE, List.of(zone, plus(local, span)));
-  }
-
-  private static Expr plus(Expr time, String span) {
-    return Functions.call("+", List.of(time, new Expr.Literal(span, SqlType.INTERVAL)));
+    return expr.mapChildren(child -> child instanceof Expr.Literal ? child : clock(child));
   }
 
   private static boolean keepsOrder(Expr expr, Expr operand) {

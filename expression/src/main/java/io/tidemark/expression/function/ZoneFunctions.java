@@ -85,20 +85,6 @@ final class ZoneFunctions {
         0,
         TIMESTAMPTZ,
         zone -> Arguments.longKernel(a -> zone.toInstant(a.integer(1))));
-    add(
-        registry,
-        Zoning.STEADY_TIMEZONE,
-        ofInstant,
-        0,
-        TIMESTAMP,
-        zone -> Arguments.longKernel(a -> zone.toLocalSteadily(a.integer(1))));
-    add(
-        registry,
-        Zoning.STEADY_TIMEZONE,
-        ofLocal,
-        0,
-        TIMESTAMPTZ,
-        zone -> Arguments.longKernel(a -> zone.toInstantSteadily(a.integer(1))));
     registry.add(
         "timezone",
         List.of(INTERVAL, TIMESTAMPTZ),

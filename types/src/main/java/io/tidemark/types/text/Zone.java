@@ -81,23 +81,6 @@ public final class Zone {
     return utc ? local : shifted(local, -offsetOf(Timestamps.toDateTime(local)));
   }
 
-  /** Like {@link #toLocal}, but never falls: it stands still while the clocks repeat an hour. */
-  public long toLocalSteadily(long instant) {
-    long local = toLocal(instant);
-    ZoneOffsetTransition change = rules.getTransition(Timestamps.toDateTime(local));
-    return change != null && instant >= change.toEpochSecond() * MICROS_PER_SECOND
-        ? change.getDateTimeBefore().toEpochSecond(ZoneOffset.UTC) * MICROS_PER_SECOND - 1
-        : local;
-  }
-
-  /** Like {@link #toInstant}, but never falls: a skipped time is the instant of the change. */
-  public long toInstantSteadily(long local) {
-    ZoneOffsetTransition change = rules.getTransition(Timestamps.toDateTime(local));
-    return change != null && change.isGap()
-        ? change.toEpochSecond() * MICROS_PER_SECOND
-        : toInstant(local);
-  }
-
   private static Instant second(long instant) {
     return Instant.ofEpochSecond(Math.floorDiv(instant, MICROS_PER_SECOND));
   }
