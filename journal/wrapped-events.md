@@ -18,8 +18,12 @@ These options were judged on example events, not timed.
 | Any event with a missing column somewhere inside | A `name` left out beside `"buyer": {"name": …}` is rejected, and every event needs a deep search. |
 | **No column, unless there is just one; or a missing column inside a known envelope** | An unknown envelope that shares a name with a column still passes. |
 
-A shape is never learned from a doubtful event. If a shape's first field is a column, every event that it reads has one, and the check
-costs nothing. Otherwise one more pass over the cursors notes which events have a column.
+A shape is never learned from a doubtful event. If a shape's first field is a column, every event that it reads has one, and nothing is
+checked. Otherwise one more pass over the cursors notes which events have a column.
+
+The first version had both cases in one loop. The main job's events were decoded from memory in four alternating runs on a quiet machine.
+Each run's best round took 99 to 104 ns an event before and 100 to 106 ns after, and the worst round 110 and 140 ns. With an unknown field
+first, the best took 117 to 136 ns before and 125 to 142 ns after. The usual case then got its own loop back.
 
 ## Connect's types
 

@@ -47,8 +47,24 @@ final class Shape {
       int start = events.starts[event];
       cursors[event] = first.standsAt(bytes, start, events.ends[event]) ? start : bytes.length;
     }
-    int rowless = (first.signs & Wrappers.ROW) != 0 ? 0 : events.size;
-    Arrays.fill(hasColumn, 0, rowless, false);
+    if ((first.signs & Wrappers.ROW) != 0) {
+      for (FieldReader field : fields) {
+        field.read(events, cursors, firstRow);
+      }
+    } else {
+      readNotingColumns(events, firstRow);
+    }
+    for (Vector column : absent) {
+      for (int event = 0; event < events.size; event++) {
+        column.addNull();
+      }
+    }
+  }
+
+  /** Reads the fields, and declines each event that has none for a column. */
+  private void readNotingColumns(Events events, int firstRow) {
+    int rowless = events.size;
+    Arrays.fill(hasColumn, false);
     for (FieldReader field : fields) {
       if (rowless > 0 && (field.lead.signs & Wrappers.ROW) != 0) {
         rowless -= noteColumn(events, field.lead);
@@ -56,12 +72,7 @@ final class Shape {
       field.read(events, cursors, firstRow);
     }
     for (int event = 0; rowless > 0 && event < events.size; event++) {
-      cursors[event] = hasColumn[event] ? cursors[event] : bytes.length;
-    }
-    for (Vector column : absent) {
-      for (int event = 0; event < events.size; event++) {
-        column.addNull();
-      }
+      cursors[event] = hasColumn[event] ? cursors[event] : events.bytes.length;
     }
   }
 
