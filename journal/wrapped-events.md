@@ -24,6 +24,8 @@ checked. Otherwise one more pass over the cursors notes which events have a colu
 The first version had both cases in one loop. The main job's events were decoded from memory in four alternating runs on a quiet machine.
 Each run's best round took 99 to 104 ns an event before and 100 to 106 ns after, and the worst round 110 and 140 ns. With an unknown field
 first, the best took 117 to 136 ns before and 125 to 142 ns after. The usual case then got its own loop back.
+In five more runs its best rounds took 99 to 106 ns before and 100 to 105 ns after, and the worst 172 and 136 ns. With an unknown field
+first they took 118 to 126 ns before and 124 to 137 ns after, which is the price of the further pass.
 
 ## Connect's types
 
