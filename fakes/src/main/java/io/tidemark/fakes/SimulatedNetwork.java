@@ -3,7 +3,7 @@ package io.tidemark.fakes;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.runtime.Channel;
-import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.message.MessageCodec;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.Collection;
@@ -15,8 +15,8 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
- * Carries messages between simulated nodes, through {@link Codec}. At first it loses nothing, takes
- * up to a millisecond, and keeps the order of each channel between two nodes.
+ * Carries messages between simulated nodes, through {@link MessageCodec}. At first it loses
+ * nothing, takes up to a millisecond, and keeps the order of each channel between two nodes.
  */
 public final class SimulatedNetwork {
   /** A message on its way. */
@@ -109,7 +109,7 @@ public final class SimulatedNetwork {
   void carry(Envelope envelope) {
     var link = new Link(envelope.from, envelope.to);
     Channel channel = envelope.channel;
-    byte[] bytes = Codec.encode(envelope.message);
+    byte[] bytes = MessageCodec.encode(envelope.message);
     if (dropped.test(envelope) || cuts.contains(link) || random.nextDouble() < lossRate) {
       return;
     }

@@ -3,8 +3,6 @@ package io.tidemark.runtime;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.io.OutputStream;
-import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -44,23 +42,21 @@ public final class Codec {
   }
 
   /**
-   * Writes the value, except for its large byte arrays, which are added to {@code attachments} as
-   * they are, so that they need not be copied.
-   */
-  public static void encode(Object value, OutputStream out, List<byte[]> attachments) {
-    MAPPER
-        .writer()
-        .withAttribute(Attachments.class, new Attachments(attachments))
-        .writeValue(out, value);
-  }
-
-  /**
    * Reads what {@link #encode(Object)} wrote.
    *
    * @throws IllegalArgumentException if the bytes are not a value of the type
    */
   public static <T> T decode(byte[] bytes, Class<T> type) {
-    return decode(bytes, List.of(), type);
+    try {
+      T value = MAPPER.readValue(bytes, type);
+      if (value == null) {
+        throw new IllegalArgumentException("null is not a " + type.getSimpleName());
+      }
+      return value;
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(
+          "not a " + type.getSimpleName() + ": " + e.getMessage(), e);
+    }
   }
 
   /**
@@ -83,26 +79,6 @@ public final class Codec {
   /** Reads a stored value whose format is versioned by the file around it. */
   public static <T> T decodeStored(byte[] bytes, Class<T> type, String what) {
     return stored(what, () -> decode(bytes, type));
-  }
-
-  /** Reads a value whose large byte arrays were set aside. They are not copied. */
-  public static <T> T decode(byte[] bytes, List<byte[]> attachments, Class<T> type) {
-    try {
-      T value =
-          attachments.isEmpty()
-              ? MAPPER.readValue(bytes, type)
-              : MAPPER
-                  .readerFor(type)
-                  .withAttribute(Attachments.class, new Attachments(attachments))
-                  .readValue(bytes);
-      if (value == null) {
-        throw new IllegalArgumentException("null is not a " + type.getSimpleName());
-      }
-      return value;
-    } catch (JacksonException e) {
-      throw new IllegalArgumentException(
-          "not a " + type.getSimpleName() + ": " + e.getMessage(), e);
-    }
   }
 
   private static <T> T stored(String what, Supplier<T> reading) {

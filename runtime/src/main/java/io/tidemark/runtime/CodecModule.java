@@ -23,8 +23,6 @@ final class CodecModule extends SimpleModule {
   private static final int SPARSE = 32;
 
   CodecModule() {
-    addSerializer(byte[].class, new Attachments.Writer());
-    addDeserializer(byte[].class, new Attachments.Reader());
     addSerializer(BitSet.class, writer(CodecModule::writeBits));
     addDeserializer(BitSet.class, reader(CodecModule::readBits));
     addSerializer(NodeId.class, ToStringSerializer.instance);

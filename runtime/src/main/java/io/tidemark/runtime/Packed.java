@@ -1,9 +1,11 @@
 package io.tidemark.runtime;
 
+import io.tidemark.runtime.message.MessageCodec;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -14,7 +16,7 @@ public record Packed(byte[] bytes) {
     var bytes = new ByteArrayOutputStream();
     try (var deflater = new Deflater(Deflater.BEST_SPEED);
         var out = new DeflaterOutputStream(bytes, deflater)) {
-      out.write(Codec.encode(value));
+      out.write(MessageCodec.encode(value));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -23,7 +25,7 @@ public record Packed(byte[] bytes) {
 
   public <T> T unpack(Class<T> type) {
     try (var in = new InflaterInputStream(new ByteArrayInputStream(bytes))) {
-      return Codec.decode(in.readAllBytes(), type);
+      return MessageCodec.decode(in.readAllBytes(), List.of(), type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

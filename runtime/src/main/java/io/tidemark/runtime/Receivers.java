@@ -1,5 +1,6 @@
 package io.tidemark.runtime;
 
+import io.tidemark.runtime.message.MessageCodec;
 import io.tidemark.types.NodeId;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,7 @@ public final class Receivers {
   public void deliver(NodeId from, Channel channel, byte[] body, List<byte[]> attachments) {
     Receiver<?> receiver = receivers.get(channel);
     if (receiver != null) {
-      receiver.accept(from, Codec.decode(body, attachments, receiver.type()));
+      receiver.accept(from, MessageCodec.decode(body, attachments, receiver.type()));
     }
   }
 }

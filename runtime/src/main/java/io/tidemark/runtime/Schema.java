@@ -9,7 +9,6 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,11 +45,23 @@ public final class Schema {
     this.labels = labels;
   }
 
-  /** Returns a checksum that differs only between builds that encode the types differently. */
+  /** Returns a checksum that differs only between builds whose {@link Codec} writes other bytes. */
   public static int checksum(List<Class<?>> roots) {
+    return checksum(roots, members -> members);
+  }
+
+  /** Returns a checksum of the types and their order alone, which is all that messages hold. */
+  public static int checksumWithoutNames(List<Class<?>> roots) {
+    return checksum(roots, Map::values);
+  }
+
+  private static int checksum(List<Class<?>> roots, Function<Map<String, String>, Object> counted) {
     Map<Class<?>, String> numbers = new LinkedHashMap<>();
     Schema schema = new Schema(type -> numbers.computeIfAbsent(type, _ -> "#" + numbers.size()));
-    String text = roots.stream().map(schema::add).toList() + " " + schema.types;
+    String text =
+        roots.stream().map(schema::add).toList()
+            + " "
+            + schema.types.values().stream().map(counted).toList();
     CRC32C checksum = new CRC32C();
     checksum.update(text.getBytes(StandardCharsets.UTF_8));
     return (int) checksum.getValue();
@@ -87,9 +98,9 @@ public final class Schema {
     return label;
   }
 
-  /** Returns the records that implement a sealed interface, in the order of their encoded names. */
+  /** Returns the records that implement a sealed interface, in the order of their declaration. */
   public static List<Class<?>> variantsOf(Class<?> type) {
-    return leaves(type).distinct().sorted(Comparator.comparing(Schema::nameOf)).toList();
+    return leaves(type).distinct().toList();
   }
 
   private void addMembers(Class<?> type, Map<String, String> members) {

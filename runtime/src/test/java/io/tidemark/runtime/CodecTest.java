@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.tidemark.runtime.message.MessageCodec;
 import io.tidemark.runtime.system.ThreadLoop;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Stamp;
-import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -84,6 +84,9 @@ class CodecTest {
     assertThat(Codec.decode(Codec.encode(value), Everything.class))
         .usingRecursiveComparison()
         .isEqualTo(value);
+    assertThat(MessageCodec.decode(MessageCodec.encode(value), List.of(), Everything.class))
+        .usingRecursiveComparison()
+        .isEqualTo(value);
   }
 
   @Test
@@ -105,6 +108,8 @@ class CodecTest {
     assertThat(((Tree.Branch) decoded).isLeft()).isTrue();
     assertThat(new String(bytes, StandardCharsets.ISO_8859_1)).doesNotContain("empty", "depth");
     assertThat(Codec.encode(decoded)).isEqualTo(bytes);
+    assertThat(Codec.encode(MessageCodec.decode(MessageCodec.encode(tree), List.of(), Tree.class)))
+        .isEqualTo(bytes);
   }
 
   @Test
@@ -120,13 +125,12 @@ class CodecTest {
   @Test
   void setsLargeArraysAsideWithoutCopying() {
     var payload = new Payload(new byte[] {1, 2}, new byte[100_000]);
-    var out = new ByteArrayOutputStream();
     List<byte[]> attachments = new ArrayList<>();
 
-    Codec.encode(payload, out, attachments);
-    Payload decoded = Codec.decode(out.toByteArray(), attachments, Payload.class);
+    byte[] body = MessageCodec.encode(payload, attachments);
+    Payload decoded = MessageCodec.decode(body, attachments, Payload.class);
 
-    assertThat(out.size()).isLessThan(50);
+    assertThat(body.length).isLessThan(50);
     assertThat(decoded.small()).containsExactly(1, 2);
     assertThat(decoded.large()).isSameAs(payload.large());
   }
@@ -214,6 +218,25 @@ class CodecTest {
         .hasMessageStartingWith("the file has an unknown format; a later version may have")
         .hasMessageContaining("extra");
   }
+
+  @Test
+  void aMessageThatIsCutShortOrTooLongIsRefused() {
+    byte[] whole = MessageCodec.encode(new Payload(new byte[] {1, 2}, new byte[300]));
+    for (int length = 0; length <= whole.length + 1; length += length == whole.length - 1 ? 2 : 1) {
+      byte[] bytes = Arrays.copyOf(whole, length);
+      assertThatThrownBy(() -> MessageCodec.decode(bytes, List.of(), Payload.class))
+          .hasMessageStartingWith("not a Payload");
+    }
+  }
+
+  @Test
+  void theMessagesChecksumFollowsTypesAndNotNames() {
+    assertThat(Schema.checksumWithoutNames(List.of(Stamp.class)))
+        .isEqualTo(Schema.checksumWithoutNames(List.of(Pair.class)))
+        .isNotEqualTo(Schema.checksumWithoutNames(List.of(Later.class)));
+  }
+
+  record Pair(long left, long right) {}
 
   @Test
   void refusesBytesOfAnotherType() {

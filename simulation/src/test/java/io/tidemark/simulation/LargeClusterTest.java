@@ -7,7 +7,7 @@ import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.protocol.Grid;
 import io.tidemark.runtime.Channel;
-import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.message.MessageCodec;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.time.Instant;
@@ -87,7 +87,7 @@ class LargeClusterTest {
             exchanged.incrementAndGet();
           } else if (envelope.to().equals(node(1).id())) {
             toOneCoordinator.incrementAndGet();
-            bytesToIt.addAndGet(Codec.encode(envelope.message()).length);
+            bytesToIt.addAndGet(MessageCodec.encode(envelope.message()).length);
           }
           return false;
         });

@@ -1,8 +1,7 @@
 package io.tidemark.runtime.net;
 
 import io.netty.buffer.ByteBuf;
-import io.tidemark.runtime.Codec;
-import java.io.ByteArrayOutputStream;
+import io.tidemark.runtime.message.MessageCodec;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,9 +16,8 @@ final class Frame {
   private int offset = -1;
 
   Frame(Object message) {
-    var body = new ByteArrayOutputStream(0);
-    Codec.encode(message, body, parts);
-    parts.add(body.toByteArray());
+    byte[] body = MessageCodec.encode(message, parts);
+    parts.add(body);
     long size = 0;
     for (byte[] bytes : parts) {
       size += Integer.BYTES + bytes.length;

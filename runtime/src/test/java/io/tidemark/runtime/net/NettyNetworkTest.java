@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Network;
+import io.tidemark.runtime.message.MessageCodec;
 import io.tidemark.types.NodeId;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -189,7 +190,8 @@ class NettyNetworkTest {
       try (Socket socket = silent.accept()) {
         socket.getOutputStream().write(ByteBufUtil.getBytes(Hello.answer("")));
 
-        assertThat(socket.getInputStream().readAllBytes()).endsWith(Codec.encode(new Note(1)));
+        assertThat(socket.getInputStream().readAllBytes())
+            .endsWith(MessageCodec.encode(new Note(1)));
       }
     }
   }

@@ -17,45 +17,50 @@ import io.tidemark.runtime.Schema;
 import io.tidemark.worker.DataMessage;
 import io.tidemark.worker.copies.CopyMessage;
 import java.time.zone.ZoneRulesProvider;
-import java.util.HexFormat;
 import java.util.List;
 
 /** Nodes work together only if they have the same. */
 final class ProtocolVersion {
   /**
    * Raise this when bytes change their meaning while the messages keep their schema: the layout of
-   * rows, keys, operators' state or deltas, the hash of shards, or the result of a function.
+   * rows, keys, operators' state or deltas, the hash of shards, the result of a function, or the
+   * order of a message's fields of one type.
    */
   private static final int REVISION = 1;
 
+  /** What travels by position, so that Java's names play no part. */
+  private static final List<Class<?>> MESSAGES =
+      List.of(
+          Channel.class,
+          Letter.class,
+          ToCoordinator.class,
+          ToWorker.class,
+          ToGateway.class,
+          ToNode.class,
+          ShardRequest.class,
+          ShardResponse.class,
+          DataMessage.class,
+          CopyMessage.class);
+
+  /** What messages carry as CBOR, under its encoded names. */
+  private static final List<Class<?>> PAYLOADS =
+      List.of(
+          LogRecord.class,
+          PlacementChange.Difference.class,
+          ClusterReport.class,
+          Fragment.class,
+          Statement.Write.class);
+
   /**
-   * The revision, a checksum of the messages' schema that nobody has to remember to change, and the
-   * release of the time zone rules, without which one key could mean two days.
+   * The revision, a checksum of the schemas that nobody has to remember to change, and the release
+   * of the time zone rules, without which one key could mean two days.
    */
   static final String CURRENT =
-      REVISION
-          + "."
-          + HexFormat.of()
-              .toHexDigits(
-                  Schema.checksum(
-                      List.of(
-                          Channel.class,
-                          Letter.class,
-                          LogRecord.class,
-                          PlacementChange.Difference.class,
-                          ToCoordinator.class,
-                          ToWorker.class,
-                          ToGateway.class,
-                          ToNode.class,
-                          ClusterReport.class,
-                          ShardRequest.class,
-                          ShardResponse.class,
-                          DataMessage.class,
-                          CopyMessage.class,
-                          Fragment.class,
-                          Statement.Write.class)))
-          + "."
-          + ZoneRulesProvider.getVersions("UTC").lastKey();
+      "%d.%08x.%s"
+          .formatted(
+              REVISION,
+              31 * Schema.checksumWithoutNames(MESSAGES) + Schema.checksum(PAYLOADS),
+              ZoneRulesProvider.getVersions("UTC").lastKey());
 
   private ProtocolVersion() {}
 }

@@ -1,0 +1,61 @@
+package io.tidemark.runtime.message;
+
+import io.tidemark.types.codec.Varints;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's buffer for the message that it is encoding. {@link Source} reads the result. */
+final class Sink {
+  private static final int KEPT_BYTES = 32 << 10;
+
+  /** From this size on, two more copies of an array cost more than a part of its own. */
+  private static final int ATTACHED_BYTES = 256;
+
+  private byte[] data = new byte[256];
+  private int size;
+  private @Nullable List<byte[]> attachments;
+
+  void begin(@Nullable List<byte[]> attachments) {
+    this.attachments = attachments;
+    size = 0;
+  }
+
+  byte[] end() {
+    byte[] message = Arrays.copyOf(data, size);
+    data = data.length > KEPT_BYTES ? new byte[KEPT_BYTES] : data;
+    attachments = null;
+    return message;
+  }
+
+  void number(long value) {
+    reserve(Varints.MAX_BYTES);
+    size = Varints.write(data, size, value);
+  }
+
+  /** Writes a length and the bytes, or the complement of their place among the attachments. */
+  void bytes(byte[] bytes) {
+    if (attachments != null && bytes.length >= ATTACHED_BYTES) {
+      number(~attachments.size());
+      attachments.add(bytes);
+    } else {
+      number(bytes.length);
+      reserve(bytes.length);
+      System.arraycopy(bytes, 0, data, size, bytes.length);
+      size += bytes.length;
+    }
+  }
+
+  void nullable(Format format, @Nullable Object value) {
+    number(value == null ? 0 : 1);
+    if (value != null) {
+      format.write(this, value);
+    }
+  }
+
+  private void reserve(int bytes) {
+    if (bytes > data.length - size) {
+      data = Arrays.copyOf(data, Math.max(Math.addExact(size, bytes), 2 * data.length));
+    }
+  }
+}
