@@ -51,9 +51,14 @@ public interface Dataflow {
   /**
    * What operators may know of their epoch.
    *
+   * @param number tells whether a shard's last run was in the epoch before; 0 if that is not known
    * @param timeMicros the epoch's timestamp, which never falls
    */
-  record EpochContext(long timeMicros, Backfill backfill) {}
+  record EpochContext(long number, long timeMicros, Backfill backfill) {
+    public EpochContext(long timeMicros, Backfill backfill) {
+      this(0, timeMicros, backfill);
+    }
+  }
 
   /** How far each view that is still building has loaded the tables and views that it reads. */
   interface Backfill {

@@ -2,6 +2,7 @@ package io.tidemark.dataflow;
 
 import io.tidemark.dataflow.graph.Schedule;
 import io.tidemark.dataflow.lane.Lane;
+import io.tidemark.dataflow.lane.TaskIndex;
 import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.ScratchBudget;
@@ -12,11 +13,13 @@ import java.util.BitSet;
 
 /**
  * How the views of one catalog run. It is shared by threads, and every node that makes it from the
- * same catalog gets the same stages and parcels.
+ * same catalog gets the same stages and parcels. It remembers where work is left, so after a
+ * rollback the epochs must run on a new one.
  */
 public final class DataflowPlan {
   private final Catalog catalog;
   private final Schedule schedule;
+  private final TaskIndex index;
   private final int shardCount;
   private final MemoryLimits limits;
 
@@ -24,6 +27,7 @@ public final class DataflowPlan {
     this.limits = limits;
     this.catalog = catalog;
     this.schedule = new Schedule(catalog, shardCount);
+    this.index = new TaskIndex(schedule, shardCount);
     this.shardCount = shardCount;
   }
 
@@ -56,6 +60,7 @@ public final class DataflowPlan {
     new Lane(
             catalog,
             schedule,
+            index,
             shardCount,
             new MemoryLimits(new ScratchBudget(0), new FanOutBudget(0), 0))
         .makeAllParts(view -> catalog.get(view) instanceof Relation.View own && own.building());
@@ -63,6 +68,6 @@ public final class DataflowPlan {
 
   /** Returns a dataflow for one thread. */
   public Dataflow newDataflow() {
-    return new Lane(catalog, schedule, shardCount, limits);
+    return new Lane(catalog, schedule, index, shardCount, limits);
   }
 }

@@ -262,7 +262,7 @@ final class Engine {
   }
 
   private Dataflow.EpochContext context() {
-    return new Dataflow.EpochContext(timeMicros, this::phase);
+    return new Dataflow.EpochContext(epoch, timeMicros, this::phase);
   }
 
   private Dataflow.Phase phase(RelationId view, int shard) {

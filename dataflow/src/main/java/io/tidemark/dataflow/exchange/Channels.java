@@ -3,6 +3,7 @@ package io.tidemark.dataflow.exchange;
 import io.tidemark.dataflow.bytes.Scratch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Records by channel. Few channels have any at a time, so they share the memory for them. */
@@ -35,6 +36,12 @@ final class Channels {
     inUse[inUseCount++] = channel;
     byChannel[channel] = records;
     return records;
+  }
+
+  void forEachInUse(IntConsumer action) {
+    for (int i = 0; i < inUseCount; i++) {
+      action.accept(inUse[i]);
+    }
   }
 
   List<Records> all() {

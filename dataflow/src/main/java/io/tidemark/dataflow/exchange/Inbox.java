@@ -4,6 +4,7 @@ import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Words;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 
 /** The records of one stage of one shard, by channel: from parcels, and from nodes of that run. */
 public final class Inbox {
@@ -38,6 +39,10 @@ public final class Inbox {
   /** Returns the way into a channel for records that need no parcel. */
   public Destination destination(int channel) {
     return (keys, values) -> direct.open(channel).append(keys, values);
+  }
+
+  public void forEachReceivedChannel(IntConsumer action) {
+    received.forEachInUse(action);
   }
 
   public boolean isEmpty(int channel) {

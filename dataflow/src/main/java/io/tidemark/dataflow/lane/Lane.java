@@ -18,6 +18,7 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Vector;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -30,6 +31,8 @@ public final class Lane implements Dataflow {
   private final Catalog catalog;
   private final Schedule schedule;
   private final int shardCount;
+  private final TaskIndex index;
+  private final BitSet due = new BitSet();
   private final Wiring wiring;
   private final Audience audience;
   private final RejectionSweep rejectionSweep;
@@ -37,7 +40,9 @@ public final class Lane implements Dataflow {
   /** Other threads read this without waiting, and may see an earlier task. */
   private Schedule.@Nullable Task running;
 
-  public Lane(Catalog catalog, Schedule schedule, int shardCount, MemoryLimits limits) {
+  public Lane(
+      Catalog catalog, Schedule schedule, TaskIndex index, int shardCount, MemoryLimits limits) {
+    this.index = index;
     this.catalog = catalog;
     this.schedule = schedule;
     this.shardCount = shardCount;
@@ -75,27 +80,50 @@ public final class Lane implements Dataflow {
       int stage, int shard, List<byte[]> parcels, ShardWriter state, EpochContext epoch) {
     wiring.enterStage();
     wiring.inbox.open(parcels);
-    if (stage == Schedule.FIRST_SHARD_STAGE && shard == SINGLETON_SHARD) {
+    due.clear();
+    index.addPending(stage, shard, epoch, due);
+    wiring.inbox.forEachReceivedChannel(channel -> due.set(index.taskOf(channel)));
+    if (stage == Schedule.FIRST_SHARD_STAGE
+        && shard == SINGLETON_SHARD
+        && !index.backfilling(epoch).isEmpty()) {
       loadTablesAndConstants(state, epoch);
     }
-    for (Schedule.Task task : schedule.tasksIn(stage)) {
+    BitSet unfinished = new BitSet(0);
+    for (int number = due.nextSetBit(0); number >= 0; number = due.nextSetBit(number + 1)) {
+      Schedule.Task task = schedule.tasks().get(number);
       running = task;
-      wiring.drainDirectCombiner(task);
-      if (task.view().equals(SystemRelations.REJECTED_EVENTS.id())) {
-        rejectionSweep.run((Node.Appending) task.node(), state, hasRecords(task));
-      }
-      if ((task.node() instanceof Node.Grouping && unloadBlocks(task))
-          || hasRecords(task)
-          || task.node().runsWithoutInput(shard)
-          || (task.node() instanceof Node.Joining join && Backlog.exists(join.backlog(), state))) {
-        run(task, shard, state, epoch);
-      }
-      if (task.isStored() && !schedule.routesFrom(task).isEmpty()) {
-        loaderOf(task, shard, state, epoch).advance(() -> NodeRunners.rowsOf(task));
-      }
+      visit(task, shard, state, epoch);
+      unfinished.set(number, hasBacklog(task, state));
     }
+    index.visited(stage, shard, epoch, unfinished);
     running = null;
     wiring.inbox.clear();
+  }
+
+  /** Runs a task if it has work, and then has those looked at that it may have given some. */
+  private void visit(Schedule.Task task, int shard, ShardWriter state, EpochContext epoch) {
+    wiring.drainDirectCombiner(task);
+    if (task.view().equals(SystemRelations.REJECTED_EVENTS.id())) {
+      rejectionSweep.run((Node.Appending) task.node(), state, hasRecords(task));
+    }
+    if ((task.node() instanceof Node.Grouping && unloadBlocks(task))
+        || hasRecords(task)
+        || task.node().runsWithoutInput(shard)
+        || hasBacklog(task, state)) {
+      run(task, shard, state, epoch);
+    }
+    if (task.isStored() && index.backfilling(epoch).get(task.number())) {
+      loaderOf(task, shard, state, epoch).advance(() -> NodeRunners.rowsOf(task));
+    }
+    for (Route route : schedule.routesFrom(task)) {
+      if (route.direct()) {
+        due.set(route.task().number());
+      }
+    }
+  }
+
+  private static boolean hasBacklog(Schedule.Task task, ShardWriter state) {
+    return task.node() instanceof Node.Joining join && Backlog.exists(join.backlog(), state);
   }
 
   /**

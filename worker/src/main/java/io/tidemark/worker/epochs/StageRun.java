@@ -46,7 +46,8 @@ final class StageRun {
     this.parcels = parcels;
     this.writes = writes;
     this.epochContext =
-        new Dataflow.EpochContext(epoch.timeMicros, epoch.program.backfill(epoch.plan));
+        new Dataflow.EpochContext(
+            epoch.stamp().epoch(), epoch.timeMicros, epoch.program.backfill(epoch.plan));
   }
 
   /** Describes the shard that has been running longest. Safe from any thread. */

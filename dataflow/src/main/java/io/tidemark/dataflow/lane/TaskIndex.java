@@ -1,0 +1,111 @@
+package io.tidemark.dataflow.lane;
+
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.graph.Route;
+import io.tidemark.dataflow.graph.Schedule;
+import io.tidemark.types.RelationId;
+import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the tasks that may have work in a shard, so that a view without input costs nothing. Sets
+ * of tasks go by {@link Schedule.Task#number}. All lanes of a plan share one.
+ */
+public final class TaskIndex {
+  private final Schedule schedule;
+  private final int shardCount;
+  private final int[] taskByChannel;
+  private final BitSet[] inStage;
+
+  /** By stage: the tasks that time, or another task's error, can give work. */
+  private final BitSet[] restless;
+
+  /** By stage and shard. */
+  private final AtomicReferenceArray<@Nullable Visit> visits;
+
+  private volatile @Nullable Backfilling backfilling;
+
+  /** The last run of a stage in a shard, and the tasks that it left with work. */
+  private record Visit(long epoch, BitSet unfinished) {}
+
+  private record Backfilling(Dataflow.EpochContext epoch, BitSet tasks) {}
+
+  public TaskIndex(Schedule schedule, int shardCount) {
+    this.schedule = schedule;
+    this.shardCount = shardCount;
+    int stages = schedule.lastStage() + 1;
+    taskByChannel = new int[schedule.channelCount()];
+    inStage = Stream.generate(BitSet::new).limit(stages).toArray(BitSet[]::new);
+    restless = Stream.generate(BitSet::new).limit(stages).toArray(BitSet[]::new);
+    visits = new AtomicReferenceArray<>(stages * shardCount);
+    int end = taskByChannel.length;
+    for (Schedule.Task task : schedule.tasks().reversed()) {
+      inStage[task.stage()].set(task.number());
+      restless[task.stage()].set(
+          task.number(), task.node().runsWithoutInput(Dataflow.SINGLETON_SHARD + 1));
+      while (end > task.firstChannel()) {
+        taskByChannel[--end] = task.number();
+      }
+    }
+    for (Route route : schedule.routes()) {
+      if (route.direct() && route.edge().origin() instanceof Edge.Failures) {
+        restless[route.task().stage()].set(route.task().number());
+      }
+    }
+  }
+
+  int taskOf(int channel) {
+    return taskByChannel[channel];
+  }
+
+  /**
+   * Adds the tasks that need a look although no rows have come for them. That is all, unless this
+   * plan ran the shard in the epoch before: another leader or catalog may have left any with work.
+   */
+  void addPending(int stage, int shard, Dataflow.EpochContext epoch, BitSet tasks) {
+    Visit last = visits.get(stage * shardCount + shard);
+    if (last == null || last.epoch + 1 != epoch.number()) {
+      tasks.or(inStage[stage]);
+    } else {
+      tasks.or(backfilling(epoch));
+      tasks.and(inStage[stage]);
+      tasks.or(restless[stage]);
+      tasks.or(last.unfinished);
+    }
+  }
+
+  /** Notes a run. The set must not change afterwards. */
+  void visited(int stage, int shard, Dataflow.EpochContext epoch, BitSet unfinished) {
+    visits.set(stage * shardCount + shard, new Visit(epoch.number(), unfinished));
+  }
+
+  /**
+   * Returns the tasks that take stored or constant rows for a building view, and those that give
+   * them.
+   */
+  BitSet backfilling(Dataflow.EpochContext epoch) {
+    Backfilling known = backfilling;
+    if (known == null || !known.epoch.equals(epoch)) {
+      known = new Backfilling(epoch, findBackfilling(epoch));
+      backfilling = known;
+    }
+    return known.tasks;
+  }
+
+  private BitSet findBackfilling(Dataflow.EpochContext epoch) {
+    BitSet tasks = new BitSet();
+    for (Route route : schedule.routes()) {
+      RelationId view = route.view();
+      Edge.Origin origin = route.edge().origin();
+      if ((origin instanceof Edge.Stored || origin instanceof Edge.Once)
+          && epoch.backfill().phase(view, Dataflow.SINGLETON_SHARD) != Dataflow.Phase.LIVE) {
+        tasks.set(route.task().number());
+        schedule.producer(view, route.edge()).ifPresent(task -> tasks.set(task.number()));
+      }
+    }
+    return tasks;
+  }
+}
