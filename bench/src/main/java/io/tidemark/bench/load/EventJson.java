@@ -1,5 +1,7 @@
 package io.tidemark.bench.load;
 
+import java.util.SplittableRandom;
+import java.util.Set;
 import io.tidemark.connectors.marketplace.Event;
 import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.connectors.marketplace.Field;
@@ -12,11 +14,17 @@ import java.util.stream.Stream;
 /** Writes one stream's events as JSON. It belongs to one thread. */
 public final class EventJson {
   private static final int MILLIS_PER_DAY = 24 * 60 * 60 * 1000;
+  private static final byte[] UNKNOWN_FIELDS =
+      ascii("\"client\":{\"app\":\"shop \\\"beta\\\"\",\"flags\":[1,true,null]},");
+  private static final Set<Field.Form> NUMBERS =
+      Set.of(Field.Form.NUMBER, Field.Form.LARGE_NUMBER, Field.Form.CENTS);
 
   private final Marketplace marketplace;
   private final EventStream stream;
   private final Field[] fields;
   private final byte[][] leads;
+  private final byte[][] names;
+  private final byte[][] capitalNames;
   private final byte[][][] words;
   private final Event event = new Event();
   private final byte[] out = new byte[512];
@@ -30,6 +38,8 @@ public final class EventJson {
     fields = stream.fields().toArray(Field[]::new);
     leads = new byte[fields.length][];
     Arrays.setAll(leads, i -> ascii((i == 0 ? "{\"" : ",\"") + fields[i].sqlName() + "\":"));
+    names = Stream.of(fields).map(field -> ascii(field.sqlName())).toArray(byte[][]::new);
+    capitalNames = Stream.of(fields).map(field -> ascii(field.name())).toArray(byte[][]::new);
     words = Stream.of(fields).map(Field::words).toArray(byte[][][]::new);
   }
 
@@ -37,18 +47,56 @@ public final class EventJson {
     marketplace.generate(stream, partition, offset, event);
     length = 0;
     for (int i = 0; i < fields.length; i++) {
-      long value = event.get(fields[i]);
-      put(leads[i]);
-      switch (fields[i].form()) {
-        case NUMBER, LARGE_NUMBER -> putNumber(value);
-        case CENTS -> putNumber(value / 100).put('.').putDigits(value % 100, 2);
-        case MILLIS -> put('"').putTime(value).put('"');
-        case WORD -> put('"').put(words[i][(int) value]).put('"');
-        case HEX -> put('"').putHex(value).put('"');
-      }
+      put(leads[i]).putValue(i);
     }
     put('}');
     return Arrays.copyOf(out, length);
+  }
+
+  /**
+   * Writes the same event as a mix of careless producers would. From one event to the next they
+   * differ in the order of fields, white space, quotes around numbers, case and unknown fields.
+   */
+  public byte[] untidyAt(int partition, long offset) {
+    marketplace.generate(stream, partition, offset, event);
+    int style = new SplittableRandom(offset << 16 | partition).nextInt();
+    int first = (style & 3) * fields.length / 4;
+    boolean spaced = (style >> 2 & 1) == 0;
+    boolean quoted = (style >> 3 & 7) == 0;
+    boolean capitals = (style >> 6 & 15) == 0;
+    length = 0;
+    put('{');
+    if ((style >> 10 & 3) == 0) {
+      put(UNKNOWN_FIELDS);
+    }
+    for (int n = 0; n < fields.length; n++) {
+      int i = (first + n) % fields.length;
+      put('"').put(capitals ? capitalNames[i] : names[i]).put('"').put(':');
+      if (spaced) {
+        put(' ');
+      }
+      if (quoted && NUMBERS.contains(fields[i].form())) {
+        put('"').putValue(i).put('"');
+      } else {
+        putValue(i);
+      }
+      put(n == fields.length - 1 ? '}' : ',');
+      if (spaced) {
+        put(' ');
+      }
+    }
+    return Arrays.copyOf(out, length);
+  }
+
+  private EventJson putValue(int field) {
+    long value = event.get(fields[field]);
+    return switch (fields[field].form()) {
+      case NUMBER, LARGE_NUMBER -> putNumber(value);
+      case CENTS -> putNumber(value / 100).put('.').putDigits(value % 100, 2);
+      case MILLIS -> put('"').putTime(value).put('"');
+      case WORD -> put('"').put(words[field][(int) value]).put('"');
+      case HEX -> put('"').putHex(value).put('"');
+    };
   }
 
   private EventJson putTime(long millis) {

@@ -38,11 +38,13 @@ public final class EventLoad implements EventSupply {
 
   private final Marketplace marketplace;
   private final Schedule schedule;
+  private final boolean untidy;
   private final List<Writer> writers = new ArrayList<>();
   private volatile long endMillis = Long.MAX_VALUE;
   private volatile @Nullable Throwable failure;
 
-  private EventLoad(Marketplace marketplace) {
+  private EventLoad(Marketplace marketplace, boolean untidy) {
+    this.untidy = untidy;
     this.marketplace = marketplace;
     schedule = marketplace.schedule();
   }
@@ -98,14 +100,25 @@ public final class EventLoad implements EventSupply {
 
   /** Starts with the schedule's first event, at full speed for as long as events are overdue. */
   public static EventLoad start(Marketplace marketplace, String brokers) {
-    EventLoad load = new EventLoad(marketplace);
+    return start(marketplace, brokers, false);
+  }
+
+  /** Starts to write events that may be {@linkplain EventJson#untidyAt untidy}. */
+  public static EventLoad start(Marketplace marketplace, String brokers, boolean untidy) {
+    EventLoad load = new EventLoad(marketplace, untidy);
     Schedule schedule = marketplace.schedule();
     long wanted = Math.ceilDiv(schedule.rate(), EVENTS_PER_THREAD_SECOND) + 1;
     int threads = Math.clamp(wanted, 1, schedule.partitions());
+    List<EventStream> streams = List.of(EventStream.values());
+    int firstShared = schedule.hot() ? 1 : 0;
     for (int i = 0; i < threads; i++) {
       int[] partitions =
-          IntStream.iterate(i, p -> p < schedule.partitions(), p -> p + threads).toArray();
-      load.writers.add(load.new Writer(brokers, partitions));
+          IntStream.iterate(firstShared + i, p -> p < schedule.partitions(), p -> p + threads)
+              .toArray();
+      load.writers.add(load.new Writer(brokers, streams, partitions));
+    }
+    if (schedule.hot()) {
+      streams.forEach(stream -> load.writers.add(load.new Writer(brokers, List.of(stream), 0)));
     }
     load.writers.forEach(writer -> writer.thread.start());
     return load;
@@ -149,10 +162,10 @@ public final class EventLoad implements EventSupply {
     private final int[] partitions;
     private final Map<EventStream, EventJson> json = new EnumMap<>(EventStream.class);
 
-    Writer(String brokers, int[] partitions) {
+    Writer(String brokers, List<EventStream> streams, int... partitions) {
       this.partitions = partitions;
       producer = producer(brokers);
-      for (EventStream stream : EventStream.values()) {
+      for (EventStream stream : streams) {
         json.put(stream, new EventJson(marketplace, stream));
       }
       thread =
@@ -168,7 +181,7 @@ public final class EventLoad implements EventSupply {
         long nowMillis = System.currentTimeMillis();
         long untilMillis =
             Math.min(Math.min(nowMillis, endMillis), writtenMillis + MAX_STEP_MILLIS);
-        for (EventStream stream : EventStream.values()) {
+        for (EventStream stream : json.keySet()) {
           for (int partition : partitions) {
             write(stream, partition, untilMillis);
           }
@@ -187,9 +200,10 @@ public final class EventLoad implements EventSupply {
       long end = schedule.endOffset(stream, partition, untilMillis);
       for (long at = schedule.endOffset(stream, partition, writtenMillis); at < end; at++) {
         long dueMillis = schedule.dueMillis(stream, partition, at);
+        byte[] value = untidy ? events.untidyAt(partition, at) : events.at(partition, at);
         var _ =
             producer.send(
-                new ProducerRecord<>(topic, partition, dueMillis, null, events.at(partition, at)),
+                new ProducerRecord<>(topic, partition, dueMillis, null, value),
                 at == end - 1 ? expectOffset(at) : null);
       }
     }

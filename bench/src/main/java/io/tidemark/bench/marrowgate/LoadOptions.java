@@ -80,6 +80,16 @@ final class LoadOptions {
   boolean generator;
 
   @Option(
+      names = "--hot-partition",
+      description = "Writes half of each topic's events to its first partition.")
+  boolean hotPartition;
+
+  @Option(
+      names = "--untidy",
+      description = "Varies the JSON's field order, spaces, quotes, case and unknown fields.")
+  boolean untidy;
+
+  @Option(
       names = "--start",
       paramLabel = "INSTANT",
       description =

@@ -77,7 +77,7 @@ final class Run {
         options.start == null
             ? System.currentTimeMillis() - backlogAge().toMillis()
             : options.start.toEpochMilli();
-    Schedule schedule = new Schedule(startMillis, options.rate, PARTITIONS);
+    Schedule schedule = new Schedule(startMillis, options.rate, PARTITIONS, options.hotPartition);
     Marketplace marketplace =
         scenario.shape(new Marketplace(options.seed, schedule, options.population()));
     try (EventSupply events = startEvents(marketplace);
@@ -107,7 +107,10 @@ final class Run {
       return new ForeignEvents(marketplace.schedule());
     }
     if (!options.generator) {
-      return testbed.cpus().behindQueries(() -> EventLoad.start(marketplace, testbed.brokers()));
+      return testbed.cpus().behindQueries(() -> EventLoad.start(marketplace, testbed.brokers(), options.untidy));
+    }
+    if (options.hotPartition || options.untidy) {
+      throw new IllegalArgumentException("--hot-partition and --untidy need Kafka");
     }
     execute(Scripts.generatedSources(options.seed, marketplace));
     // Otherwise each view would first have to catch up, which at some rates it never does.

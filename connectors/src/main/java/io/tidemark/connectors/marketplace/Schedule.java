@@ -4,12 +4,20 @@ package io.tidemark.connectors.marketplace;
  * When events are due. A stream's events are evenly spaced and dealt to its partitions in turn.
  *
  * @param rate events per second of all three streams together
+ * @param hot whether partition 0 gets every second event, and the others share the rest
  */
-public record Schedule(long startMillis, long rate, int partitions) {
+public record Schedule(long startMillis, long rate, int partitions, boolean hot) {
   private static final long TENTHS_TIMES_MILLIS = 10 * 1000;
+
+  public Schedule(long startMillis, long rate, int partitions) {
+    this(startMillis, rate, partitions, false);
+  }
 
   /** Returns how many events of the stream come before this one. */
   public long sequence(int partition, long offset) {
+    if (hot) {
+      return partition == 0 ? 2 * offset : 2 * (offset * (partitions - 1) + partition - 1) + 1;
+    }
     return offset * partitions + partition;
   }
 
@@ -29,6 +37,11 @@ public record Schedule(long startMillis, long rate, int partitions) {
 
   /** Returns how many of a stream's first {@code events} events lie in the partition. */
   long offsetAfter(int partition, long events) {
+    if (hot) {
+      return partition == 0
+          ? Math.ceilDiv(events, 2)
+          : Math.ceilDiv(events / 2 - (partition - 1), partitions - 1);
+    }
     return Math.ceilDiv(events - partition, partitions);
   }
 }

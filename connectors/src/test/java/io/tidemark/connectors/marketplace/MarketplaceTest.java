@@ -1,5 +1,6 @@
 package io.tidemark.connectors.marketplace;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -17,6 +18,22 @@ class MarketplaceTest {
 
   private final Schedule schedule = new Schedule(1_800_000_000_000L, 100_000, 4);
   private final Marketplace marketplace = new Marketplace(1, schedule, Population.FULL);
+
+  @Test
+  void aHotPartitionTakesEverySecondEventAndNoneIsDealtTwice() {
+    Schedule hot = new Schedule(0, 1000, 4, true);
+    for (int events = 0; events < 20; events++) {
+      int count = events;
+      assertThat(hot.offsetAfter(0, count)).isEqualTo((count + 1) / 2);
+      assertThat(
+              IntStream.range(0, 4)
+                  .boxed()
+                  .flatMapToLong(p -> LongStream.range(0, hot.offsetAfter(p, count)).map(at -> hot.sequence(p, at)))
+                  .sorted()
+                  .toArray())
+          .isEqualTo(LongStream.range(0, count).toArray());
+    }
+  }
 
   @Test
   void ranksFollowTheZipfLaw() {
