@@ -199,6 +199,48 @@ class KafkaRulesTest {
   }
 
   @Test
+  void aStrayTimeIsOutvotedWhetherItsNeighboursShareItsBatchOrNot() {
+    TestTopic topic = create("stray", 2, Map.of("retention.ms", "-1"));
+    var producer = topic.producer(Map.of("linger.ms", 999));
+    for (int partition = 0; partition < 2; partition++) {
+      for (int time : new int[] {10, 9000, 20, 30, 40, 50, 1, 60, 70}) {
+        var _ =
+            producer.send(
+                new ProducerRecord<>(topic.name, partition, (long) time, "", TestTopic.event(time)));
+        if (partition == 1) {
+          producer.flush();
+        }
+      }
+      topic.received.rows.clear();
+      topic.seek(partition, 0);
+      producer.flush();
+      topic.horizonMillis = 45;
+      topic.readTo(partition, 5);
+      assertThat(topic.numbers()).containsExactly(10, 9000, 20, 30, 40);
+    }
+  }
+
+  @Test
+  void partitionsThatWaitForTheHorizonGiveUpTheirMemoryToOneThatIsDue() {
+    int partitions = 60;
+    TestTopic topic = create("crowded", partitions, Map.of("retention.ms", "-1"));
+    var producer = topic.producer(Map.of());
+    String padded = "{\"n\": 1, \"padding\": \"" + "x".repeat(600_000) + "\"}";
+    for (int i = 0; i < 3 * partitions; i++) {
+      long time = partitions - i % partitions;
+      var _ = producer.send(new ProducerRecord<>(topic.name, i % partitions, time, "", padded));
+    }
+    producer.flush();
+    IntStream.range(0, partitions).forEach(partition -> topic.seek(partition, 0));
+    for (int time = 10; time <= partitions; time += 10) {
+      int due = 3 * time;
+      topic.horizonMillis = time;
+      topic.readUntil(() -> topic.numbers().size() >= due);
+      assertThat(topic.numbers()).hasSize(due);
+    }
+  }
+
+  @Test
   void unreadableEventsAreRejectedAndTheirNeighboursAreNot() {
     TestTopic topic = create("untidy", 1, Map.of());
     var producer = topic.producer(Map.of());

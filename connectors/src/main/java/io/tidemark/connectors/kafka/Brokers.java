@@ -1,5 +1,12 @@
 package io.tidemark.connectors.kafka;
 
+import org.apache.kafka.common.network.NetworkReceive;
+import org.apache.kafka.common.network.KafkaChannel;
+import org.apache.kafka.common.network.InvalidReceiveException;
+import org.apache.kafka.common.memory.MemoryPool;
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
@@ -21,14 +28,33 @@ import org.slf4j.helpers.NOPLogger;
 /** Connections to brokers, driven by one thread that they never block. */
 final class Brokers implements AutoCloseable {
   private static final String CLIENT_ID = "tidemark";
-  private static final int MAX_RESPONSE_BYTES = 128 << 20;
   private static final int REQUESTS_PER_BROKER = 1;
   private static final long FIRST_RECONNECT_MILLIS = 50;
   private static final long LAST_RECONNECT_MILLIS = 1000;
+
+  /** A connection that brings no byte for this long is given up. A slow answer may take longer. */
   private static final int TIMEOUT_MILLIS = 5000;
 
+  /** A broker that has been silent for this long is in trouble. */
+  private static final int SILENCE_MILLIS = 1000;
+
+  /** What is awaited from one broker, and when its last byte came or was due. */
+  private static final class Awaited {
+    long heardMillis;
+    int bytes;
+
+    Awaited(long heardMillis) {
+      this.heardMillis = heardMillis;
+    }
+  }
+
   private final Metrics metrics = new Metrics();
+  private final Selector selector;
   private final NetworkClient client;
+  private final ReceiveBuffers buffers = ReadBudget.OF_PROCESS.receiveBuffers;
+  private final Map<Node, Awaited> awaited = new HashMap<>();
+  private boolean lacksMemory;
+  private int oversizedBytes;
 
   Brokers(Addresses addresses, BrokerLogin login) {
     // Every reader would log each failed connection. The monitor reports an outage once instead.
@@ -39,16 +65,18 @@ final class Brokers implements AutoCloseable {
             return NOPLogger.NOP_LOGGER;
           }
         };
-    Selector selector =
+    selector =
         new Selector(
-            MAX_RESPONSE_BYTES,
+            NetworkReceive.UNLIMITED,
             Selector.NO_IDLE_TIMEOUT_MS,
             metrics,
             Time.SYSTEM,
             CLIENT_ID,
             Map.of(),
             /* metricsPerConnection= */ false,
+            /* recordTimePerConnection= */ false,
             login.channels(silent),
+            new Pool(),
             silent);
     client =
         new NetworkClient(
@@ -79,7 +107,13 @@ final class Brokers implements AutoCloseable {
 
   /** Returns whether the broker can take a request now, and starts to connect if need be. */
   boolean ready(Node broker) {
-    return client.ready(broker, Time.SYSTEM.milliseconds());
+    boolean ready = client.ready(broker, Time.SYSTEM.milliseconds());
+    if (ready) {
+      awaited.remove(broker);
+    } else if (!failed(broker) && client.throttleDelayMs(broker, Time.SYSTEM.milliseconds()) == 0) {
+      awaited.computeIfAbsent(broker, _ -> new Awaited(nowMillis()));
+    }
+    return ready;
   }
 
   /** Returns whether the last attempt to connect failed and no new one has begun. */
@@ -90,24 +124,113 @@ final class Brokers implements AutoCloseable {
   /** Says why the broker cannot be asked. */
   String trouble(Node broker) {
     String address = broker.host() + ":" + broker.port();
+    if (oversizedBytes > 0) {
+      return "the broker at %s sent %d bytes at once, and a node of this memory takes at most %d"
+          .formatted(address, oversizedBytes, buffers.limit());
+    }
     AuthenticationException refusal = client.authenticationException(broker);
     return refusal == null
         ? "cannot reach the broker at " + address
         : "cannot log in to the broker at " + address + ": " + refusal.getMessage();
   }
 
-  /** Sends to a broker that is {@link #ready}. A later {@link #poll} always calls the handler. */
-  void send(Node broker, AbstractRequest.Builder<?> request, RequestCompletionHandler handler) {
-    long nowMillis = Time.SYSTEM.milliseconds();
-    client.send(
-        client.newClientRequest(
-            broker.idString(), request, nowMillis, true, TIMEOUT_MILLIS, handler),
-        nowMillis);
+  /** Returns the {@link #trouble} if the broker's connection has failed or is silent, or null. */
+  @Nullable String lastingTrouble(Node broker) {
+    Awaited answer = awaited.get(broker);
+    return failed(broker) || (answer != null && nowMillis() - answer.heardMillis > SILENCE_MILLIS)
+        ? trouble(broker)
+        : null;
   }
 
-  /** Moves whatever bytes the sockets can take or give, and runs the handlers of responses. */
+  /** Sends to a broker that is {@link #ready}. A later {@link #poll} always calls the handler. */
+  void send(Node broker, AbstractRequest.Builder<?> request, RequestCompletionHandler handler) {
+    send(broker, request, 0, handler);
+  }
+
+  /** Sends a request that the broker may hold for some time before it answers. */
+  void send(
+      Node broker,
+      AbstractRequest.Builder<?> request,
+      int waitMillis,
+      RequestCompletionHandler handler) {
+    long wallMillis = Time.SYSTEM.milliseconds();
+    awaited.put(broker, new Awaited(nowMillis() + waitMillis));
+    RequestCompletionHandler noting =
+        response -> {
+          awaited.remove(broker);
+          oversizedBytes = response.hasResponse() && broker.id() >= 0 ? 0 : oversizedBytes;
+          handler.onComplete(response);
+        };
+    client.send(
+        client.newClientRequest(
+            broker.idString(), request, wallMillis, true, Integer.MAX_VALUE, noting),
+        wallMillis);
+  }
+
+  /**
+   * Moves whatever bytes the sockets can take or give, and runs the handlers of responses. They may
+   * not keep a response's bytes.
+   */
   void poll() {
+    lacksMemory = false;
     client.poll(0, Time.SYSTEM.milliseconds());
+    selector.completedReceives().forEach(receive -> buffers.takeBack(receive.payload()));
+    selector.clearCompletedReceives();
+    awaited.entrySet().removeIf(entry -> isOver(entry.getKey(), entry.getValue()));
+  }
+
+  private boolean isOver(Node broker, Awaited answer) {
+    KafkaChannel channel = selector.channel(broker.idString());
+    int bytes =
+        channel == null || channel.currentReceive() == null
+            ? 0
+            : channel.currentReceive().bytesRead();
+    if (bytes != answer.bytes || lacksMemory) {
+      answer.bytes = bytes;
+      answer.heardMillis = nowMillis();
+    } else if (nowMillis() - answer.heardMillis > TIMEOUT_MILLIS
+        && client.hasInFlightRequests(broker.idString())) {
+      client.disconnect(broker.idString());
+    }
+    return failed(broker) || client.isReady(broker, Time.SYSTEM.milliseconds());
+  }
+
+  private static long nowMillis() {
+    return Time.SYSTEM.hiResClockMs();
+  }
+
+  /** Gives the connections their memory. One that is refused is not read until the next poll. */
+  private final class Pool implements MemoryPool {
+    @Override
+    public @Nullable ByteBuffer tryAllocate(int size) {
+      if (size > buffers.limit()) {
+        oversizedBytes = size;
+        throw new InvalidReceiveException("the answer is too large");
+      }
+      ByteBuffer buffer = buffers.tryLend(size);
+      lacksMemory |= buffer == null;
+      return buffer;
+    }
+
+    @Override
+    public void release(ByteBuffer buffer) {
+      buffers.takeBack(buffer);
+    }
+
+    @Override
+    public long size() {
+      return buffers.limit();
+    }
+
+    @Override
+    public long availableMemory() {
+      return buffers.limit();
+    }
+
+    @Override
+    public boolean isOutOfMemory() {
+      return false;
+    }
   }
 
   @Override

@@ -24,13 +24,27 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
  *
  * @param committed the batches that hold events, without markers and aborted transactions
  * @param all the whole batches of any kind
+ * @param heapBytes the memory that the committed batches keep
  */
-record FetchedBatches(List<DefaultRecordBatch> committed, List<DefaultRecordBatch> all) {
+record FetchedBatches(List<DefaultRecordBatch> committed, List<DefaultRecordBatch> all, long heapBytes) {
+  /** The objects that stand for a batch, which may be larger than its bytes. */
+  private static final int BYTES_PER_BATCH = 128;
+
+  /** Returns the memory that a copy of the whole batches would take. */
+  static long heapBytes(MemoryRecords records) {
+    long bytes = 0;
+    for (RecordBatch batch : records.batches()) {
+      bytes += batch.sizeInBytes() + BYTES_PER_BATCH;
+    }
+    return bytes;
+  }
+
   /** Throws a {@link KafkaException} if a batch is damaged. */
-  static FetchedBatches of(PartitionData data) throws UnreadableLog {
+  static FetchedBatches of(PartitionData data, long heapBytes) throws UnreadableLog {
     // A copy, or a partition that has to wait would keep the whole response in memory.
-    ByteBuffer shared = ((MemoryRecords) FetchResponse.recordsOrFail(data)).buffer();
-    ByteBuffer own = ByteBuffer.allocate(shared.remaining()).put(shared).flip();
+    MemoryRecords shared = (MemoryRecords) FetchResponse.recordsOrFail(data);
+    int whole = shared.validBytes();
+    ByteBuffer own = ByteBuffer.allocate(whole).put(0, shared.buffer(), shared.buffer().position(), whole);
 
     Queue<AbortedTransaction> upcoming =
         new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
@@ -56,7 +70,7 @@ record FetchedBatches(List<DefaultRecordBatch> committed, List<DefaultRecordBatc
       }
       all.add(batch);
     }
-    return new FetchedBatches(committed, all);
+    return new FetchedBatches(committed, all, committed.isEmpty() ? 0 : heapBytes);
   }
 
   /** Returns whether compaction has removed a record at or after the offset. */

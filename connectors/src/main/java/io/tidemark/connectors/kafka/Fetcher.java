@@ -1,53 +1,49 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.SourceReader.Backlog;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.kafka.FetchAnswers.Asked;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Keeps partitions' buffers filled, with one fetch in flight to each leader.
+ * Keeps partitions' buffers filled within the reader's quota, with one fetch in flight to each
+ * leader.
  *
  * <p>Fetches name the topic by its id, so a broker cannot answer from a recreated topic, and name
  * the last leader epoch seen, so a broker tells us if it has replaced records that we have read.
  * They name the leader's own epoch too, or a broker that no longer leads would go on answering.
  */
 final class Fetcher implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
   private static final short FIRST_VERSION_WITH_TOPIC_IDS = 13;
 
-  /** Shared by all partitions. One is fetched while it holds less than its share. */
-  private static final int BUDGET_BYTES = 8 << 20;
-
-  private static final int MIN_SHARE_BYTES = 32 << 10;
-  private static final int MAX_SHARE_BYTES = 1 << 20;
+  private static final int LEAST_CHUNK_BYTES = 16 << 10;
+  private static final int LEAST_FETCH_BYTES = 64 << 10;
+  private static final int MOST_FETCH_BYTES = 8 << 20;
 
   /** After a recovery all readers fetch at once, and the first epoch needs something from each. */
-  private static final int FIRST_SHARE_BYTES = 128 << 10;
+  private static final int FIRST_FETCH_BYTES = 512 << 10;
+
+  /** Fetches are sized to take about this long, so that events flow evenly over a slow link. */
+  private static final long FETCH_NANOS = Duration.ofMillis(250).toNanos();
 
   // The broker waits for this much or this long, so that one fetch carries many batches.
   private static final int MIN_FETCH_BYTES = 256 << 10;
@@ -61,41 +57,44 @@ final class Fetcher implements AutoCloseable {
   /** A broker's metadata may trail the others' for a moment after a topic is created anew. */
   private static final long RECREATION_DOUBT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final int MAX_DAMAGED_FETCHES = 3;
-
-  /** How often to ask again a broker that knows of fewer leaders than the records read show. */
-  private static final int MAX_OUTDATED_FETCHES = 200;
-
   /** A leader that is cut off from its cluster gives no error, and no new records either. */
   private static final long SECOND_OPINION_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** The fetches to one leader. */
+  private static final class Line {
+    int mostBytes = FIRST_FETCH_BYTES;
+    long nextNanos;
+    boolean inFlight;
+  }
+
   /** One fetch. */
-  private record Asked(
-      Layout layout, Node leader, long wallMillis, Map<Integer, PartitionBuffer> partitions) {}
+  private record Fetch(
+      Layout layout, Node leader, long nanos, long wallMillis, Map<Integer, Asked> partitions) {}
 
   private final TopicLink link;
+  private final Partitions partitions;
+  private final ReadBudget budget;
   private final Clock clock;
   private final Tombstones tombstones;
-  private final Set<PartitionBuffer> inFlight = new HashSet<>();
-  private final Map<Integer, Integer> damagedFetches = new HashMap<>();
-  private final Map<Integer, Integer> outdatedFetches = new HashMap<>();
-  private Errors lastRefusal = Errors.NONE;
+  private final FetchAnswers answers;
+  private final Map<Node, Line> lines = new HashMap<>();
   private long secondOpinionNanos;
   private long lastPollNanos;
-  private long nextFetchNanos;
   private long aimNanos;
   private OptionalLong otherIdSinceNanos = OptionalLong.empty();
-  private int rotation;
   private @Nullable UnreadableLog failure;
 
-  Fetcher(TopicLink link, Clock clock) {
+  Fetcher(TopicLink link, Partitions partitions, ReadBudget budget, Clock clock) {
     this.link = link;
+    this.partitions = partitions;
+    this.budget = budget;
     this.clock = clock;
     tombstones = new Tombstones(link, clock);
+    answers = new FetchAnswers(link, partitions, budget, tombstones);
     lastPollNanos = clock.nanos() - QUIET_NANOS;
-    nextFetchNanos = clock.nanos();
     aimNanos = clock.nanos();
     secondOpinionNanos = clock.nanos();
+    budget.countReaders(1);
   }
 
   void needsDeletesSince(long wallMillis) {
@@ -108,8 +107,9 @@ final class Fetcher implements AutoCloseable {
   }
 
   /** Takes in the answers that have come, and asks for more. */
-  void poll(List<PartitionBuffer> partitions) throws UnreadableLog {
-    if (clock.nanos() - lastPollNanos < QUIET_NANOS && areCaughtUp(partitions)) {
+  void poll() throws UnreadableLog {
+    if (clock.nanos() - lastPollNanos < QUIET_NANOS
+        && partitions.all().stream().allMatch(PartitionBuffer::isCaughtUp)) {
       return;
     }
     lastPollNanos = clock.nanos();
@@ -122,35 +122,34 @@ final class Fetcher implements AutoCloseable {
       throw failure;
     }
     Layout layout = link.layout();
-    if (layout != null
-        && inFlight.size() < partitions.size()
-        && clock.nanos() - nextFetchNanos >= 0
-        && isSameTopic(layout, partitions)
-        && sendFetches(layout, partitions)) {
+    if (layout == null) {
+      noteTrouble(link.problem());
+    } else if (isSameTopic(layout) && sendFetches(layout)) {
       link.poll();
     }
-  }
-
-  /** Drops the answer to a fetch that is under way for a buffer that is no longer in use. */
-  void forget(PartitionBuffer partition) {
-    inFlight.remove(partition);
   }
 
   @Override
   public void close() {
     link.close();
+    budget.countReaders(-1);
   }
 
-  private static boolean areCaughtUp(List<PartitionBuffer> partitions) {
-    return partitions.stream().allMatch(PartitionBuffer::isCaughtUp);
+  private void noteTrouble(@Nullable String problem) {
+    synchronized (partitions) {
+      if (problem != null) {
+        partitions.all().forEach(partition -> partitions.trouble(partition, problem));
+      }
+    }
   }
 
-  private boolean isSameTopic(Layout layout, List<PartitionBuffer> partitions)
-      throws UnreadableLog {
+  private boolean isSameTopic(Layout layout) throws UnreadableLog {
     String identity = layout.identity();
-    if (partitions.stream().allMatch(partition -> partition.identity.equals(identity))) {
-      otherIdSinceNanos = OptionalLong.empty();
-      return true;
+    synchronized (partitions) {
+      if (partitions.all().stream().allMatch(partition -> partition.identity.equals(identity))) {
+        otherIdSinceNanos = OptionalLong.empty();
+        return true;
+      }
     }
     if (otherIdSinceNanos.isEmpty()) {
       otherIdSinceNanos = OptionalLong.of(clock.nanos());
@@ -164,62 +163,132 @@ final class Fetcher implements AutoCloseable {
     return false;
   }
 
-  private boolean sendFetches(Layout layout, List<PartitionBuffer> partitions) {
-    int share = Math.clamp(BUDGET_BYTES / partitions.size(), MIN_SHARE_BYTES, MAX_SHARE_BYTES);
-    Map<Node, List<PartitionBuffer>> byLeader = new LinkedHashMap<>();
-    for (PartitionBuffer partition : partitions) {
-      Node leader = layout.leaders().get(partition.index);
-      if (leader == null) {
-        link.refresh();
-      } else if (partition.wantsMore(share) && !inFlight.contains(partition)) {
-        byLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(partition);
-      }
-    }
+  private boolean sendFetches(Layout layout) {
+    Map<Node, List<PartitionBuffer>> byLeader = byLeader(layout);
     boolean sent = false;
-    for (Map.Entry<Node, List<PartitionBuffer>> entry : byLeader.entrySet()) {
-      if (link.brokers().ready(entry.getKey())) {
-        send(layout, entry.getKey(), entry.getValue(), share);
-        sent = true;
-      } else if (link.brokers().failed(entry.getKey())) {
+    for (Map.Entry<Node, List<PartitionBuffer>> led : byLeader.entrySet()) {
+      Node leader = led.getKey();
+      Line line = lines.computeIfAbsent(leader, _ -> newLine());
+      String trouble = link.brokers().lastingTrouble(leader);
+      if (trouble != null) {
+        led.getValue().forEach(partition -> partitions.trouble(partition, trouble));
         link.refresh();
+      }
+      if (!line.inFlight && clock.nanos() - line.nextNanos >= 0 && link.brokers().ready(leader)) {
+        sent |= send(layout, leader, line, led.getValue(), byLeader.size());
       }
     }
     return sent;
   }
 
-  private void send(Layout layout, Node leader, List<PartitionBuffer> partitions, int share) {
-    // Only the first partition with records may get a batch larger than its share.
-    Collections.rotate(partitions, rotation++);
-    Map<TopicPartition, FetchRequest.PartitionData> wanted = new LinkedHashMap<>();
-    Map<Integer, PartitionBuffer> asked = new HashMap<>();
-    for (PartitionBuffer partition : partitions) {
-      asked.put(partition.index, partition);
-      wanted.put(
-          new TopicPartition(link.topic(), partition.index),
-          new FetchRequest.PartitionData(
-              layout.id(),
-              partition.fetchOffset(),
-              FetchRequest.INVALID_LOG_START_OFFSET,
-              partition.backlog().oldestMillis() == Backlog.UNKNOWN
-                  ? Math.min(share, FIRST_SHARE_BYTES)
-                  : share,
-              Optional.ofNullable(layout.leaderEpochs().get(partition.index)),
-              partition.lastFetchedEpoch()));
+  private Line newLine() {
+    Line line = new Line();
+    line.nextNanos = clock.nanos();
+    return line;
+  }
+
+  private Map<Node, List<PartitionBuffer>> byLeader(Layout layout) {
+    Map<Node, List<PartitionBuffer>> byLeader = new LinkedHashMap<>();
+    synchronized (partitions) {
+      for (PartitionBuffer partition : partitions.all()) {
+        Node leader = layout.leaders().get(partition.index);
+        if (leader == null) {
+          partitions.trouble(partition, "partition " + partition.index + " has no leader");
+          link.refresh();
+        } else {
+          byLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(partition);
+        }
+      }
     }
-    inFlight.addAll(partitions);
+    return byLeader;
+  }
+
+  /** Returns whether there was anything to ask for, and room for it. */
+  private boolean send(Layout layout, Node leader, Line line, List<PartitionBuffer> led, int leaders) {
+    long room = budget.quota() / 2;
+    int fetchBytes = Math.clamp(room / leaders, LEAST_FETCH_BYTES, line.mostBytes);
+    Map<TopicPartition, FetchRequest.PartitionData> wanted = new LinkedHashMap<>();
+    Map<Integer, Asked> asked = new HashMap<>();
+    boolean caughtUp = true;
+    synchronized (partitions) {
+      if (!makeRoom(room)) {
+        return false;
+      }
+      // Those that are behind share the room, so one hot partition gets all of it.
+      long behind = led.stream().filter(partition -> !partition.isCaughtUp()).count();
+      int chunkBytes = (int) Math.max(LEAST_CHUNK_BYTES, fetchBytes / Math.max(1, behind));
+      led.sort(Comparator.comparingLong(partition -> partition.servedAt));
+      for (PartitionBuffer partition : led) {
+        int bytes = Math.max(chunkBytes, Math.min(fetchBytes, 2 * partition.batchBytes));
+        if (partition.wantsMore(bytes, partitions.horizonMillis())) {
+          caughtUp &= partition.isCaughtUp();
+          Optional<Integer> lastEpoch = partition.lastFetchedEpoch();
+          asked.put(
+              partition.index,
+              new Asked(
+                  partition,
+                  partition.fetchOffset(),
+                  lastEpoch.orElse(SourceReader.NO_MARK),
+                  partition.caughtUpMillis()));
+          wanted.put(
+              new TopicPartition(link.topic(), partition.index),
+              new FetchRequest.PartitionData(
+                  layout.id(),
+                  partition.fetchOffset(),
+                  FetchRequest.INVALID_LOG_START_OFFSET,
+                  bytes,
+                  Optional.ofNullable(layout.leaderEpochs().get(partition.index)),
+                  lastEpoch));
+        }
+      }
+    }
+    if (asked.isEmpty()) {
+      return false;
+    }
+    int waitMillis = caughtUp ? waitMillis() : 0;
     FetchRequest.Builder request =
         new FetchRequest.Builder(
                 FIRST_VERSION_WITH_TOPIC_IDS,
                 ApiKeys.FETCH.latestVersion(),
                 FetchRequest.CONSUMER_REPLICA_ID,
                 /* replicaEpoch= */ -1,
-                areCaughtUp(partitions) ? waitMillis() : 0,
+                waitMillis,
                 MIN_FETCH_BYTES,
                 wanted)
             .isolationLevel(IsolationLevel.READ_COMMITTED)
-            .setMaxBytes(BUDGET_BYTES);
-    Asked fetch = new Asked(layout, leader, clock.wallMillis(), asked);
-    link.brokers().send(leader, request, response -> onAnswer(fetch, response));
+            .setMaxBytes(fetchBytes);
+    Fetch fetch = new Fetch(layout, leader, clock.nanos(), clock.wallMillis(), asked);
+    line.inFlight = true;
+    link.brokers().send(leader, request, waitMillis, response -> onAnswer(line, fetch, response));
+    return true;
+  }
+
+  /**
+   * Returns whether the buffers hold no more than the room. Partitions that are held back give
+   * theirs up for one that is starved, which they may be waiting for.
+   */
+  private boolean makeRoom(long room) {
+    long horizonMillis = partitions.horizonMillis();
+    long held = 0;
+    long heldBack = 0;
+    boolean starved = false;
+    for (PartitionBuffer partition : partitions.all()) {
+      held += partition.heldBytes();
+      heldBack += partition.isHeldBack(horizonMillis) ? partition.heldBytes() : 0;
+      starved |= partition.isStarved(horizonMillis);
+    }
+    if (held <= room || !starved || heldBack < held) {
+      return held <= room;
+    }
+    List<PartitionBuffer> latestFirst = new ArrayList<>(partitions.all());
+    latestFirst.sort(Comparator.comparingLong(PartitionBuffer::oldestMillis).reversed());
+    for (PartitionBuffer partition : latestFirst) {
+      if (held > room / 2 && !partition.busy && partition.heldBytes() > 0) {
+        held -= partition.heldBytes();
+        partition.park();
+      }
+    }
+    return held <= room;
   }
 
   private int waitMillis() {
@@ -227,78 +296,60 @@ final class Fetcher implements AutoCloseable {
     return left > 0 ? (int) Math.min(left, MAX_WAIT_MILLIS) : MAX_WAIT_MILLIS;
   }
 
-  private void onAnswer(Asked fetch, ClientResponse response) {
-    Map<Integer, PartitionBuffer> asked = fetch.partitions();
-    asked.values().removeIf(partition -> !inFlight.remove(partition));
+  private void onAnswer(Line line, Fetch fetch, ClientResponse response) {
+    line.inFlight = false;
     if (response.versionMismatch() != null) {
       failure = new UnreadableLog("Kafka 3.1 or later is needed");
     } else if (response.responseBody() instanceof FetchResponse fetched
         && fetched.error() == Errors.NONE) {
+      long bytes = 0;
       for (var topic : fetched.data().responses()) {
         for (PartitionData data : topic.partitions()) {
-          PartitionBuffer partition = asked.get(data.partitionIndex());
-          try {
-            if (partition != null) {
-              take(fetch, partition, data);
-            }
-          } catch (UnreadableLog e) {
-            failure = e.inPartition(data.partitionIndex());
-          }
+          bytes += FetchResponse.recordsSize(data);
+          take(line, fetch, data);
         }
       }
+      resize(line, bytes, clock.nanos() - fetch.nanos());
     } else {
-      retryLater();
+      String trouble = link.brokers().trouble(fetch.leader());
+      fetch.partitions().values().forEach(asked -> partitions.trouble(asked.partition(), trouble));
+      line.mostBytes = LEAST_FETCH_BYTES;
+      retryLater(line);
     }
   }
 
-  private void take(Asked fetch, PartitionBuffer partition, PartitionData data)
-      throws UnreadableLog {
-    Errors error = Errors.forCode(data.errorCode());
-    long offset = partition.fetchOffset();
-    if (error == Errors.OFFSET_OUT_OF_RANGE
-        && isOutdated(fetch.layout(), partition)
-        && outdatedFetches.merge(partition.index, 1, Integer::sum) < MAX_OUTDATED_FETCHES) {
-      link.refreshElsewhere();
-      retryLater();
-      return;
-    } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
-      throw new UnreadableLog(
-          "offset "
-              + offset
-              + " is not in the log: retention removed unread events, or the log was truncated");
-    } else if (FetchResponse.isDivergingEpoch(data)) {
-      throw new UnreadableLog(
-          "the log was truncated to offset %d after it had been read up to %d"
-              .formatted(data.divergingEpoch().endOffset(), offset));
-    } else if (error != Errors.NONE) {
-      if (error != lastRefusal && !(error.exception() instanceof RetriableException)) {
-        lastRefusal = error;
-        LOG.warn("A broker refuses to serve topic {}: {}", link.topic(), error.message());
-      }
-      retryLater();
+  private void take(Line line, Fetch fetch, PartitionData data) {
+    Asked asked = fetch.partitions().get(data.partitionIndex());
+    if (asked == null) {
       return;
     }
     try {
-      FetchedBatches fetched = FetchedBatches.of(data);
-      if (tombstones.allow(fetch.leader(), partition, fetched)) {
-        partition.append(fetched, data.lastStableOffset(), fetch.wallMillis());
+      switch (answers.take(fetch.layout(), fetch.leader(), fetch.wallMillis(), asked, data)) {
+        case GO_ON -> {}
+        case RETRY -> retryLater(line);
+        case MAKE_ROOM -> {
+          synchronized (partitions) {
+            var _ = makeRoom(0);
+          }
+          line.nextNanos = clock.nanos() + ERROR_PAUSE_NANOS;
+        }
       }
-      damagedFetches.remove(partition.index);
-      outdatedFetches.remove(partition.index);
-    } catch (KafkaException e) {
-      if (damagedFetches.merge(partition.index, 1, Integer::sum) >= MAX_DAMAGED_FETCHES) {
-        throw new UnreadableLog("a batch from offset " + offset + " on is damaged", e);
-      }
+    } catch (UnreadableLog e) {
+      failure = e.inPartition(data.partitionIndex());
     }
   }
 
-  private static boolean isOutdated(Layout layout, PartitionBuffer partition) {
-    return partition.lastFetchedEpoch().orElse(0)
-        > layout.leaderEpochs().getOrDefault(partition.index, Integer.MAX_VALUE);
+  /** Only a fetch that was half full says anything about the link. */
+  private static void resize(Line line, long bytes, long tookNanos) {
+    if (bytes >= line.mostBytes / 2) {
+      long fitting = bytes * FETCH_NANOS / Math.max(1, tookNanos);
+      line.mostBytes =
+          Math.clamp(Math.min(fitting, 4L * line.mostBytes), LEAST_FETCH_BYTES, MOST_FETCH_BYTES);
+    }
   }
 
-  private void retryLater() {
+  private void retryLater(Line line) {
     link.refresh();
-    nextFetchNanos = clock.nanos() + ERROR_PAUSE_NANOS;
+    line.nextNanos = clock.nanos() + ERROR_PAUSE_NANOS;
   }
 }

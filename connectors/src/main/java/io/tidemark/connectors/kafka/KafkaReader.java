@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
@@ -11,44 +12,37 @@ import java.util.TreeMap;
 
 /** Reads some partitions of a topic. All its work, sockets included, happens inside a poll. */
 final class KafkaReader implements SourceReader {
+  /** A poll ends once it has unpacked this much, however few events that is. */
+  private static final int BYTES_PER_POLL = 1 << 20;
+
   private final String topic;
+  private final Partitions partitions;
   private final Fetcher fetcher;
-  private final RecordDecoder decoder;
-  private final CursorPool cursors = new CursorPool();
-  private final Map<Integer, PartitionBuffer> byIndex = new TreeMap<>();
-  private List<PartitionBuffer> partitions = List.of();
-  private int turn;
+  private final Supplier<Slicer> slicers;
+  private Slicer slicer;
   private Optional<String> failure = Optional.empty();
 
-  KafkaReader(TopicLink link, RecordDecoder decoder, Clock clock) {
-    this.decoder = decoder;
+  KafkaReader(TopicLink link, Supplier<RecordDecoder> decoders, ReadBudget budget, Clock clock) {
     topic = link.topic();
-    fetcher = new Fetcher(link, clock);
+    partitions = new Partitions(budget, clock);
+    fetcher = new Fetcher(link, partitions, budget, clock);
+    slicers = () -> new Slicer(budget, decoders.get());
+    slicer = slicers.get();
   }
 
   @Override
   public void seek(String identity, int partition, long offset) {
-    PartitionBuffer buffer = new PartitionBuffer(identity, partition, offset);
-    PartitionBuffer earlier = byIndex.put(partition, buffer);
-    if (earlier != null) {
-      buffer.limit = earlier.limit;
-      fetcher.forget(earlier);
-    }
-    partitions = List.copyOf(byIndex.values());
+    partitions.seek(identity, partition, offset);
   }
 
   @Override
   public void unassign(int partition) {
-    PartitionBuffer earlier = byIndex.remove(partition);
-    if (earlier != null) {
-      fetcher.forget(earlier);
-      partitions = List.copyOf(byIndex.values());
-    }
+    partitions.remove(partition);
   }
 
   @Override
   public void limit(int partition, long endOffset) {
-    buffer(partition).limit = endOffset;
+    partitions.limit(partition, endOffset);
   }
 
   @Override
@@ -63,60 +57,72 @@ final class KafkaReader implements SourceReader {
 
   @Override
   public int poll(int maxEvents, long horizonMillis, Sink sink) {
-    if (failure.isPresent() || partitions.isEmpty()) {
+    if (failure.isPresent()) {
       return 0;
     }
+    partitions.review(horizonMillis);
     try {
-      fetcher.poll(partitions);
+      fetcher.poll();
     } catch (UnreadableLog e) {
       fail(e);
       return 0;
     }
-    // Small turns keep partitions level, but each one may leave a decompressed batch half read.
-    int share = Math.ceilDiv(maxEvents, Math.min(partitions.size(), 4));
-    int count = 0;
-    for (int idle = 0; idle < partitions.size() && count < maxEvents && failure.isEmpty(); ) {
-      turn = (turn + 1) % partitions.size();
-      PartitionBuffer partition = partitions.get(turn);
-      int allowed = Math.min(share, maxEvents - count);
-      int delivered = 0;
-      try {
-        delivered = partition.deliver(allowed, horizonMillis, cursors, decoder, sink);
-      } catch (UnreadableLog e) {
-        fail(e.inPartition(partition.index));
+    try {
+      int count = decode(maxEvents, sink);
+      slicer.decoder().flush(sink::events);
+      return count;
+    } finally {
+      if (slicer.release() > 2 * BYTES_PER_POLL) {
+        // The decoder's columns have grown to the size of that record.
+        slicer = slicers.get();
       }
-      count += delivered;
-      idle = delivered < allowed ? idle + 1 : 0;
     }
-    decoder.flush(sink::events);
+  }
+
+  private int decode(int maxEvents, Sink sink) {
+    int count = 0;
+    for (int bytes = 0; count < maxEvents && bytes < BYTES_PER_POLL; bytes += slicer.bytes) {
+      Slicer.Order order = partitions.checkOut();
+      if (order == null) {
+        break;
+      }
+      try {
+        slicer.cut(order, maxEvents - count);
+        partitions.checkIn(order, slicer);
+        slicer.decode(order.partition().index, sink);
+      } catch (UnreadableLog e) {
+        fail(e.inPartition(order.partition().index));
+        break;
+      }
+      count += slicer.count;
+    }
     return count;
   }
 
   @Override
   public long position(int partition) {
-    return buffer(partition).position();
+    synchronized (partitions) {
+      return partitions.get(partition).position();
+    }
   }
 
   @Override
   public int mark(int partition) {
-    return buffer(partition).leaderEpochAtPosition();
+    synchronized (partitions) {
+      return partitions.get(partition).leaderEpochAtPosition();
+    }
   }
 
   @Override
   public void expect(int partition, int mark) {
-    buffer(partition).expectLeaderEpoch(mark);
+    synchronized (partitions) {
+      partitions.get(partition).expectLeaderEpoch(mark);
+    }
   }
 
   @Override
   public Backlog backlog() {
-    long events = 0;
-    long oldestMillis = UNLIMITED;
-    for (PartitionBuffer partition : partitions) {
-      Backlog backlog = partition.backlog();
-      events += backlog.events();
-      oldestMillis = Math.min(oldestMillis, backlog.oldestMillis());
-    }
-    return new Backlog(events, oldestMillis);
+    return partitions.backlog();
   }
 
   @Override
@@ -126,16 +132,13 @@ final class KafkaReader implements SourceReader {
 
   @Override
   public Optional<String> obstacle() {
-    return decoder.obstacle();
+    return partitions.obstacle();
   }
 
   @Override
   public void close() {
+    partitions.clear();
     fetcher.close();
-  }
-
-  private PartitionBuffer buffer(int partition) {
-    return requireNonNull(byIndex.get(partition), "the partition is not assigned");
   }
 
   private void fail(UnreadableLog cause) {

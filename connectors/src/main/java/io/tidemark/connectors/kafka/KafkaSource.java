@@ -64,7 +64,8 @@ public record KafkaSource(
   public SourceReader reader(Surroundings surroundings, BitSet wanted) {
     return new KafkaReader(
         new TopicLink(this, surroundings),
-        format.decoder(wanted, surroundings.clock()),
+        () -> format.decoder(wanted, surroundings.clock()),
+ ReadBudget.OF_PROCESS,
         surroundings.clock());
   }
 

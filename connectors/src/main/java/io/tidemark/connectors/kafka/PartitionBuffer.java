@@ -13,25 +13,59 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One partition from a seek on: the batches that are fetched but not yet delivered, still
- * compressed, and how far delivery has come.
+ * compressed, and how far delivery has come. It is guarded by the lock of its {@link Partitions}.
  */
 final class PartitionBuffer {
-  private static final long NO_ANSWER = -1;
-
   /** How many later records, and how many later batches, may outvote a record's time. */
-  private static final int MOST_VOTES = 15;
+  static final int MOST_VOTES = 15;
 
   private static final int LEAST_VOTES = 2;
+  private static final long NO_ANSWER = -1;
+  private static final long NOT_BLOCKED = Long.MIN_VALUE;
+
+  /** A batch, and the bytes that are free once it is read: batches of one fetch share an array. */
+  private record Held(DefaultRecordBatch batch, long freedBytes) {}
 
   final String identity;
   final int index;
   long limit = SourceReader.UNLIMITED;
 
-  private final Deque<DefaultRecordBatch> batches = new ArrayDeque<>();
-  private int bufferedBytes;
+  /** Whether a slice is being cut from it. */
+  boolean busy;
 
-  /** Stands on the next record to deliver, unless no batch is open. */
-  private @Nullable RecordCursor cursor;
+  boolean queued;
+
+  /** Whether its next record waits for the decoder or for memory. */
+  boolean waiting;
+
+  /** Whether the decoder has named an obstacle to that record. */
+  boolean stuck;
+
+  /** Ranks it among the partitions of a fetch, which the broker fills in order. */
+  long servedAt;
+
+  /** The size of a recent batch. A fetch that allows less brings only useless bytes. */
+  int batchBytes;
+
+  /** Why it cannot be fetched, and since when. */
+  @Nullable String trouble;
+
+  long troubleNanos;
+
+  private final Object lock;
+  private final ReadBudget budget;
+  private final Deque<Held> batches = new ArrayDeque<>();
+  private long heldBytes;
+  private @Nullable OpenBatch resting;
+
+  /** Whether its batches were given up while it was held back. */
+  private boolean parked;
+
+  /** When the next record is due, if that was found to lie after a horizon. */
+  private long blockedMillis = NOT_BLOCKED;
+
+  /** Whether too few records had been fetched after that one to judge its time. */
+  private boolean undecided;
 
   private long position;
   private long fetchOffset;
@@ -40,8 +74,11 @@ final class PartitionBuffer {
   private long lastMillis = Backlog.UNKNOWN;
   private int fetchedEpoch = SourceReader.NO_MARK;
   private int deliveredEpoch = SourceReader.NO_MARK;
+  private int leastNextEpoch = SourceReader.NO_MARK;
 
-  PartitionBuffer(String identity, int index, long offset) {
+  PartitionBuffer(Object lock, ReadBudget budget, String identity, int index, long offset) {
+    this.lock = lock;
+    this.budget = budget;
     this.identity = identity;
     this.index = index;
     position = offset;
@@ -76,126 +113,168 @@ final class PartitionBuffer {
     return caughtUpMillis;
   }
 
-  boolean wantsMore(int shareBytes) {
-    return bufferedBytes < shareBytes || lacksVotes();
+  long heldBytes() {
+    return heldBytes;
   }
 
   /** Returns the leader epoch under which the record before the fetch offset was written. */
   Optional<Integer> lastFetchedEpoch() {
-    return fetchedEpoch < 0 ? Optional.empty() : Optional.of(fetchedEpoch);
+    return fetchedEpoch < 0 || leastNextEpoch >= 0 ? Optional.empty() : Optional.of(fetchedEpoch);
   }
 
-  void append(FetchedBatches fetched, long lastStableOffset, long askedMillis) {
-    for (DefaultRecordBatch batch : fetched.committed()) {
-      batches.add(batch);
-      bufferedBytes += batch.sizeInBytes();
-    }
+  /**
+   * Stops naming the last leader epoch in fetches, since the broker has no record of it. The next
+   * batch then has to show that the log is the same.
+   */
+  void hideLastEpoch() {
+    leastNextEpoch = fetchedEpoch;
+  }
+
+  boolean isHeldBack(long horizonMillis) {
+    return position >= limit || blockedMillis > horizonMillis || waiting;
+  }
+
+  boolean isReady(long horizonMillis) {
+    return !busy && !isHeldBack(horizonMillis) && position < fetchOffset;
+  }
+
+  /** Returns whether reading cannot go on without a fetch. */
+  boolean isStarved(long horizonMillis) {
+    return undecided || (batches.isEmpty() && !isHeldBack(horizonMillis));
+  }
+
+  boolean wantsMore(long chunkBytes, long horizonMillis) {
+    return parked ? !isHeldBack(horizonMillis) : heldBytes <= chunkBytes || undecided;
+  }
+
+  /** Takes batches whose bytes the budget has granted. */
+  void append(FetchedBatches fetched, long lastStableOffset, long askedMillis)
+      throws UnreadableLog {
     if (!fetched.all().isEmpty()) {
+      if (fetched.all().getFirst().partitionLeaderEpoch() < leastNextEpoch) {
+        throw new UnreadableLog(
+            "the log was truncated after it had been read up to " + fetchOffset);
+      }
       RecordBatch last = fetched.all().getLast();
       fetchOffset = Math.max(fetchOffset, last.nextOffset());
       fetchedEpoch = last.partitionLeaderEpoch();
+      leastNextEpoch = SourceReader.NO_MARK;
+      blockedMillis = NOT_BLOCKED;
+      undecided = false;
+      parked = false;
     }
+    int left = fetched.committed().size();
+    for (DefaultRecordBatch batch : fetched.committed()) {
+      batches.add(new Held(batch, --left == 0 ? fetched.heapBytes() : 0));
+    }
+    heldBytes += fetched.heapBytes();
     stableEnd = Math.max(stableEnd, lastStableOffset);
     caughtUpMillis = isCaughtUp() ? askedMillis : caughtUpMillis;
   }
 
-  /** Decodes up to {@code maxEvents} records, and returns how many, rejected ones included. */
-  int deliver(
-      int maxEvents,
-      long horizonMillis,
-      CursorPool cursors,
-      RecordDecoder decoder,
-      SourceReader.Sink sink)
-      throws UnreadableLog {
-    int count = 0;
-    RecordCursor record;
-    while ((record = nextRecord(cursors)) != null
-        && count < maxEvents
-        && isDue(record, horizonMillis)
-        && decoder.isReadyFor(record)) {
-      boolean more;
-      try {
-        do {
-          decoder.add(index, record, sink);
-          count++;
-          position = record.offset + 1;
-          lastMillis = Math.min(record.timeMillis, horizonMillis);
-          more = advance(record);
-        } while (more
-            && count < maxEvents
-            && isDue(record, horizonMillis)
-            && decoder.isReadyFor(record));
-      } finally {
-        decoder.settle(index, record, sink);
-      }
-      if (!more) {
-        close(record, cursors);
-      }
+  /** Returns the next slice to cut, or null if there was only a gap to pass. */
+  Slicer.@Nullable Order nextOrder(long horizonMillis) {
+    Held first = batches.peekFirst();
+    if (first == null) {
+      passGap();
+      return null;
     }
-
-    long skipped = Math.min(limit, record == null ? fetchOffset : record.offset);
-    if (skipped > position) {
-      position = skipped;
-      deliveredEpoch = record == null ? fetchedEpoch : deliveredEpoch;
-    }
-    return count;
+    return new Slicer.Order(this, first.batch, resting, position, limit, horizonMillis);
   }
 
-  Backlog backlog() {
+  /** Moves past a slice that was cut by the order. */
+  void pass(Slicer.Order order, Slicer slice) {
+    resting = slice.resting;
+    deliveredEpoch = order.batch().partitionLeaderEpoch();
+    blockedMillis = slice.end == Slicer.End.HORIZON ? slice.nextMillis : NOT_BLOCKED;
+    undecided &= slice.end == Slicer.End.HORIZON;
+    waiting = slice.end == Slicer.End.WAIT;
+    if (slice.count > 0) {
+      position = slice.lastOffset + 1;
+      lastMillis = Math.min(slice.lastMillis, order.horizonMillis());
+    } else if (slice.end != Slicer.End.BATCH) {
+      position = Math.max(position, Math.min(order.limit(), slice.nextOffset));
+    }
+    if (slice.end == Slicer.End.BATCH) {
+      free(batches.remove().freedBytes);
+      if (batches.isEmpty()) {
+        passGap();
+      }
+    }
+  }
+
+  /** Gives up the batches, which will be fetched again when they can be read. */
+  void park() {
+    OpenBatch open = budget.resume(resting);
+    if (open != null) {
+      open.close();
+    }
+    resting = null;
+    free(heldBytes);
+    batches.clear();
+    fetchOffset = position;
+    fetchedEpoch = deliveredEpoch;
+    undecided = false;
+    parked = true;
+  }
+
+  /** Returns how many offsets the log has past the position. */
+  long eventsLeft() {
+    return batches.isEmpty() && isCaughtUp() ? 0 : Math.max(0, stableEnd - position);
+  }
+
+  /** See {@link Backlog#oldestMillis}. */
+  long oldestMillis() {
     if (stableEnd == NO_ANSWER) {
-      return new Backlog(0, Backlog.UNKNOWN);
+      return Backlog.UNKNOWN;
     }
-    if (cursor != null) {
-      return new Backlog(stableEnd - cursor.offset, oldestMillis(cursor.timeMillis));
+    if (blockedMillis != NOT_BLOCKED) {
+      return undecided && lastMillis != Backlog.UNKNOWN
+          ? Math.min(blockedMillis, lastMillis)
+          : blockedMillis;
     }
-    if (!batches.isEmpty()) {
-      return new Backlog(stableEnd - position, oldestMillis(firstMillis(batches.getFirst())));
+    if (batches.isEmpty()) {
+      return isCaughtUp() ? SourceReader.UNLIMITED : lastMillis;
     }
-    return fetchOffset < stableEnd
-        ? new Backlog(stableEnd - fetchOffset, lastMillis)
-        : new Backlog(0, SourceReader.UNLIMITED);
-  }
-
-  /** Until what follows is fetched, the next record's time may be a stray one. */
-  private long oldestMillis(long ownMillis) {
-    long dueMillis = dueMillis(ownMillis);
-    return lacksVotes() && !isCaughtUp() && lastMillis != Backlog.UNKNOWN
-        ? Math.min(dueMillis, lastMillis)
-        : dueMillis;
+    // A batch's first time may be a stray one, so a backlog is taken to go on from the last.
+    long firstMillis = firstMillis(batches.getFirst().batch);
+    boolean goesOn = resting != null || !isCaughtUp() || batches.size() > MOST_VOTES;
+    return goesOn && lastMillis != Backlog.UNKNOWN
+        ? lastMillis
+        : Math.min(firstMillis, firstMillis(batches.getLast().batch));
   }
 
   /**
    * Returns when the next record is due. That is its own time, unless most of what follows is
    * earlier: one producer's fast clock must not hold back a whole partition. A few late records
    * have no majority, so they do not pull others ahead either.
+   *
+   * @param later the times of the records that follow in its batch
    */
-  private long dueMillis(long ownMillis) {
-    long[] records = new long[MOST_VOTES];
-    int recordCount = cursor == null ? 0 : cursor.peekTimes(records);
-    long[] firsts = new long[MOST_VOTES];
-    int batchCount = 0;
-    for (var each = batches.iterator(); each.hasNext() && batchCount < MOST_VOTES; ) {
-      firsts[batchCount++] = firstMillis(each.next());
+  long dueMillis(long ownMillis, long[] later) {
+    synchronized (lock) {
+      long[] firsts =
+          batches.stream()
+              .skip(1)
+              .limit(MOST_VOTES)
+              .mapToLong(held -> firstMillis(held.batch))
+              .toArray();
+      long[] next = Arrays.copyOf(later, Math.min(MOST_VOTES, later.length + firsts.length));
+      System.arraycopy(firsts, 0, next, later.length, next.length - later.length);
+      undecided = next.length < LEAST_VOTES && !isCaughtUp();
+      return Math.min(ownMillis, Math.min(vote(next), vote(firsts)));
     }
-    int padding = Math.min(batchCount, MOST_VOTES - recordCount);
-    System.arraycopy(firsts, 0, records, recordCount, padding);
-    return Math.min(
-        ownMillis, Math.min(vote(records, recordCount + padding), vote(firsts, batchCount)));
   }
 
   /** Returns the median. A lone time counts only if it continues from the last one delivered. */
-  private long vote(long[] times, int count) {
-    if (count < LEAST_VOTES) {
-      return count == 1 && lastMillis != Backlog.UNKNOWN && times[0] >= lastMillis
+  private long vote(long[] times) {
+    if (times.length < LEAST_VOTES) {
+      return times.length == 1 && lastMillis != Backlog.UNKNOWN && times[0] >= lastMillis
           ? times[0]
           : SourceReader.UNLIMITED;
     }
-    Arrays.sort(times, 0, count);
-    return times[count / 2];
-  }
-
-  private boolean lacksVotes() {
-    return batches.size() < LEAST_VOTES;
+    Arrays.sort(times);
+    return times[times.length / 2];
   }
 
   /**
@@ -208,37 +287,17 @@ final class PartitionBuffer {
         : batch.baseTimestamp();
   }
 
-  private @Nullable RecordCursor nextRecord(CursorPool cursors) throws UnreadableLog {
-    while (cursor == null && !batches.isEmpty()) {
-      DefaultRecordBatch batch = batches.remove();
-      bufferedBytes -= batch.sizeInBytes();
-      deliveredEpoch = batch.partitionLeaderEpoch();
-      cursor = cursors.open(batch);
-      if (!advance(cursor)) {
-        close(cursor, cursors);
-      }
+  private void passGap() {
+    if (Math.min(limit, fetchOffset) > position) {
+      position = Math.min(limit, fetchOffset);
+      deliveredEpoch = fetchedEpoch;
     }
-    return cursor;
   }
 
-  private boolean isDue(RecordCursor record, long horizonMillis) {
-    return record.offset < limit
-        && (record.timeMillis <= horizonMillis || dueMillis(record.timeMillis) <= horizonMillis);
-  }
-
-  /** Returns whether the batch has another record. */
-  private boolean advance(RecordCursor record) throws UnreadableLog {
-    // After a seek, the first batch may start before the position.
-    while (record.next()) {
-      if (record.offset >= position) {
-        return true;
-      }
+  private void free(long count) {
+    if (count > 0) {
+      heldBytes -= count;
+      budget.fetched.giveBack(count);
     }
-    return false;
-  }
-
-  private void close(RecordCursor record, CursorPool cursors) {
-    cursors.giveBack(record);
-    cursor = null;
   }
 }

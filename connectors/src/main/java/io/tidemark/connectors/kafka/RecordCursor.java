@@ -8,13 +8,12 @@ import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 
-/** Decompresses a batch into one reusable array, and walks its records in place. */
+/** Walks, in place, the records in a piece of a decompressed batch. */
 final class RecordCursor {
-  private static final int INITIAL_BYTES = 64 << 10;
-  private static final int MAX_KEPT_BYTES = 2 << 20;
-  private static final int MAX_BYTES = 256 << 20;
+  /** The size of a record without key and value. */
+  private static final int LEAST_BYTES = 7;
 
-  byte[] bytes = new byte[INITIAL_BYTES];
+  byte[] bytes = new byte[0];
   long offset;
   long timeMillis;
   int keyStart;
@@ -27,47 +26,51 @@ final class RecordCursor {
   /** Negative if the record has no value. */
   int valueLength;
 
-  private int at;
-  private int end;
-  private int remaining;
+  /** Where the next record begins. */
+  int at;
+
+  /** Where the piece ends, which may be inside a record. */
+  int end;
+
   private long baseOffset;
   private long baseMillis;
   private boolean appendTime;
 
-  /** Stands before the batch's first record. */
-  void open(DefaultRecordBatch batch, BufferSupplier buffers) throws UnreadableLog {
+  /** Stands before the first record of a piece of the batch. */
+  void begin(DefaultRecordBatch batch, byte[] piece, int length) {
     baseOffset = batch.baseOffset();
     appendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
     baseMillis = appendTime ? batch.maxTimestamp() : batch.baseTimestamp();
-    remaining = batch.countOrNull();
+    bytes = piece;
     at = 0;
-    end = 0;
-    if (bytes.length > MAX_KEPT_BYTES) {
-      bytes = new byte[INITIAL_BYTES];
-    }
-    try (InputStream in = batch.recordInputStream(buffers)) {
-      while ((end += in.readNBytes(bytes, end, bytes.length - end)) == bytes.length) {
-        if (end >= MAX_BYTES) {
-          throw new UnreadableLog(describeBatch() + " holds more than 256 MiB");
-        }
-        bytes = Arrays.copyOf(bytes, 2 * end);
-      }
-    } catch (IOException | KafkaException e) {
-      throw new UnreadableLog(describeBatch() + " cannot be decompressed", e);
-    }
+    end = length;
   }
 
-  /** Moves to the next record, and returns false if there is none. */
+  /** Reads the offset and the time of the next record without moving, and returns its size. */
+  int peek() throws UnreadableLog {
+    int start = at;
+    long size = varint() + at - start;
+    if (size < LEAST_BYTES || size > Integer.MAX_VALUE) {
+      throw malformed();
+    }
+    readHead();
+    at = start;
+    return (int) size;
+  }
+
+  /** Moves to the next record, and returns false if the piece does not have all of it. */
   boolean next() throws UnreadableLog {
-    if (remaining <= 0) {
+    if (end - at < LEAST_BYTES) {
       return false;
     }
-    remaining--;
-    int recordEnd = endOf(varint(), end);
-    at++; // The attributes, which no version of Kafka uses.
-    long timeDelta = varint();
-    timeMillis = appendTime ? baseMillis : baseMillis + timeDelta;
-    offset = baseOffset + varint();
+    int start = at;
+    long length = varint();
+    if (length > end - at) {
+      at = start;
+      return false;
+    }
+    int recordEnd = endOf(length, end);
+    readHead();
     keyLength = lengthWithin(recordEnd);
     keyStart = at;
     at += Math.max(0, keyLength);
@@ -77,26 +80,29 @@ final class RecordCursor {
     return true;
   }
 
-  /** Fills the array with the times of the records that follow, and returns how many there are. */
-  int peekTimes(long[] times) {
+  /** Returns the times of a few records after the next one, which has this size. */
+  long[] timesAfter(int size) throws UnreadableLog {
     int start = at;
+    long[] times = new long[PartitionBuffer.MOST_VOTES];
     int count = 0;
-    try {
-      for (; count < Math.min(remaining, times.length); count++) {
-        int recordEnd = endOf(varint(), end);
-        at++;
-        times[count] = appendTime ? baseMillis : baseMillis + varint();
-        at = recordEnd;
-      }
-    } catch (UnreadableLog malformed) {
-      // It is reported when the cursor gets there.
+    at = (int) Math.min(end, (long) at + size);
+    while (count < times.length && next()) {
+      times[count++] = timeMillis;
     }
     at = start;
-    return count;
+    var _ = peek();
+    return Arrays.copyOf(times, count);
   }
 
   byte[] copyOfValue() {
     return Arrays.copyOfRange(bytes, valueStart, valueStart + Math.max(0, valueLength));
+  }
+
+  private void readHead() throws UnreadableLog {
+    at++; // The attributes, which no version of Kafka uses.
+    long timeDelta = varint();
+    timeMillis = appendTime ? baseMillis : baseMillis + timeDelta;
+    offset = baseOffset + varint();
   }
 
   private int lengthWithin(int bound) throws UnreadableLog {
@@ -137,11 +143,7 @@ final class RecordCursor {
     throw malformed();
   }
 
-  private UnreadableLog malformed() {
-    return new UnreadableLog(describeBatch() + " is malformed");
-  }
-
-  private String describeBatch() {
-    return "the batch at offset " + baseOffset;
+  UnreadableLog malformed() {
+    return new UnreadableLog("the batch at offset " + baseOffset + " is malformed");
   }
 }

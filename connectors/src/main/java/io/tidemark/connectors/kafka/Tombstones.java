@@ -47,12 +47,12 @@ final class Tombstones {
    * Returns whether the batches may be read. If not, the topic's setting is being asked for, and
    * they have to be fetched again.
    */
-  boolean allow(Node leader, PartitionBuffer partition, FetchedBatches fetched)
+  boolean allow(Node leader, FetchAnswers.Asked asked, FetchedBatches fetched)
       throws UnreadableLog {
     long trailingMillis =
         clock.wallMillis()
-            - Math.max(neededSinceMillis, partition.caughtUpMillis() + KEEPING_UP_MILLIS);
-    if (trailingMillis < 0 || !fetched.hasGapFrom(partition.fetchOffset())) {
+            - Math.max(neededSinceMillis, asked.caughtUpMillis() + KEEPING_UP_MILLIS);
+    if (trailingMillis < 0 || !fetched.hasGapFrom(asked.offset())) {
       return true;
     }
     if (clock.nanos() - outdatedNanos >= 0) {
@@ -65,7 +65,7 @@ final class Tombstones {
     throw new UnreadableLog(
         "compaction has removed records after offset %d, and may have removed deletes: reading trails by more than %s"
             .formatted(
-                partition.fetchOffset(),
+                asked.offset(),
                 hidden
                     ? "a minute, and the login lacks the right DESCRIBE_CONFIGS to see delete.retention.ms"
                     : "the topic's delete.retention.ms of " + retentionMillis));

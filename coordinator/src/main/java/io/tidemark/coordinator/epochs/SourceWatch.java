@@ -28,6 +28,9 @@ public final class SourceWatch implements AutoCloseable {
   private final SortedMap<RelationId, Watched> watched = new TreeMap<>();
   private final SortedMap<RelationId, String> obstacles = new TreeMap<>();
 
+  /** Since when each of those has had one. */
+  private final SortedMap<RelationId, Long> obstructedNanos = new TreeMap<>();
+
   private record Watched(
       Map<String, String> options, SourceMonitor monitor, long sinceNanos, LogEnds ends) {}
 
@@ -89,6 +92,8 @@ public final class SourceWatch implements AutoCloseable {
         obstacles.putIfAbsent(reading.source(), reading.obstacle());
       }
     });
+    obstructedNanos.keySet().retainAll(obstacles.keySet());
+    obstacles.keySet().forEach(source -> obstructedNanos.putIfAbsent(source, clock.nanos()));
   }
 
   /** Returns why one of the source's readers waits, if one does. */
@@ -96,10 +101,10 @@ public final class SourceWatch implements AutoCloseable {
     return obstacles.get(source);
   }
 
-  /** Returns whether a reader is held up, or the source has had time to answer and has not. */
+  /** Returns whether the source, or one of its readers, has had time to get an answer and has none. */
   boolean isUnreachable(RelationId source) {
     Watched entry = watched.get(source);
-    return obstacles.containsKey(source)
+    return clock.nanos() - obstructedNanos.getOrDefault(source, clock.nanos()) > FIRST_ANSWER.toNanos()
         || (entry != null
             && found(source) == null
             && clock.nanos() - entry.sinceNanos > FIRST_ANSWER.toNanos());

@@ -1,5 +1,6 @@
 package io.tidemark.systemtests.sources;
 
+import java.util.concurrent.locks.LockSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.systemtests.recovery.Rows;
@@ -38,6 +39,8 @@ final class KafkaCluster implements AutoCloseable {
   KafkaProducer<String, String> producer(Map<String, Object> settings) {
     Map<String, Object> all = new HashMap<>(settings);
     all.putIfAbsent("bootstrap.servers", kafka.address());
+    // A new partition may refuse a first batch and then take the second before it.
+    all.put("max.in.flight.requests.per.connection", 1);
     return new KafkaProducer<>(all, new StringSerializer(), new StringSerializer());
   }
 
@@ -54,11 +57,15 @@ final class KafkaCluster implements AutoCloseable {
     }
   }
 
-  /** Returns the sorted rows with commas between them, or the error's code. */
+  /** Returns the sorted rows with commas between them, or the error's code. Overload is retried. */
   String query(String query) {
     try {
       return String.join(",", Rows.of(sql, query));
     } catch (SQLException e) {
+      if (e.getSQLState().equals("53000")) {
+        LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+        return query(query);
+      }
       return "error " + e.getSQLState();
     }
   }

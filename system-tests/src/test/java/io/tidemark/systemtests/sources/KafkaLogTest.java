@@ -1,5 +1,7 @@
 package io.tidemark.systemtests.sources;
 
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import java.util.Optional;
 import static io.tidemark.systemtests.sources.KafkaCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,14 +36,23 @@ class KafkaLogTest {
 
   @BeforeAll
   static void start() throws Exception {
-    int port = FreePorts.range(2);
+    int port = FreePorts.range(3);
+    // The second broker knows the controller only by a listener that lies behind the link.
+    controllerLink = new TcpProxy(port + 2);
+    String protocols = "PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,FAR:PLAINTEXT";
+    String listeners = "PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d,FAR://".formatted(port, port + 1);
+    Map<String, String> settings =
+        Map.of(
+            "listeners", listeners + "127.0.0.1:" + (port + 2),
+            "advertised.listeners", listeners + controllerLink.address(),
+            "listener.security.protocol.map", protocols,
+            "controller.listener.names", "CONTROLLER,FAR");
     var first =
         KafkaBroker.start(
-            new KafkaBroker.Options(dir.resolve("1"), port, port + 1, 512, null, Map.of()));
-    controllerLink = new TcpProxy(port + 1);
+            new KafkaBroker.Options(dir.resolve("1"), port, port + 1, 512, null, settings));
     second =
         first.startSecond(
-            dir.resolve("2"), Map.of("controller.quorum.voters", "1@" + controllerLink.address()));
+            dir.resolve("2"), Map.of("controller.quorum.voters", "1@" + controllerLink.address(), "controller.listener.names", "FAR", "listener.security.protocol.map", protocols));
     site = new KafkaCluster(first, dir.resolve("cluster"), LocalCluster.Options.SMALL);
     await(() -> site.admin.describeCluster().nodes().get().size(), 2);
   }
@@ -114,6 +125,27 @@ class KafkaLogTest {
     assertThat(site.source("state", "first")).isEqualTo("running");
   }
 
+  /** The last copy has no record of the leader epoch under which the source last read. */
+  @Test
+  void aNewCopyOfACompactedLogIsNoTruncation() throws Exception {
+    readTwoKeys("moved", 3_600_000);
+    move("moved", 2);
+    put("moved", "b", 3);
+    site.await("SELECT k, n FROM moved_rows", "a|1,b|3");
+    site.run("ALTER SOURCE moved PAUSE");
+    move("moved", 1);
+    put("moved", "b", 4);
+    await(
+        () -> {
+          put("moved", "filler", 0);
+          return keys("moved").stream().filter("b"::equals).count();
+        },
+        1L);
+    move("moved", 2);
+    site.run("ALTER SOURCE moved RESUME");
+    site.await("SELECT k, n FROM moved_rows", "a|1,b|4,filler|0");
+  }
+
   @Test
   void aDeposedLeaderProvesNoFreshness() throws Exception {
     create(new NewTopic("deposed", Map.of(0, List.of(2, 1))));
@@ -182,6 +214,7 @@ class KafkaLogTest {
     String[] ends;
     do {
       ends = site.query(spread).split("\\|");
+      assertThat(ends).hasSize(2);
       assertThat(Integer.parseInt(ends[1]) - Integer.parseInt(ends[0])).isLessThan(seconds / 3);
     } while (Integer.parseInt(ends[0]) < seconds);
   }
@@ -210,6 +243,12 @@ class KafkaLogTest {
 
   private static void create(NewTopic topic) throws Exception {
     site.admin.createTopics(List.of(topic)).all().get();
+  }
+
+  private static void move(String topic, int broker) throws Exception {
+    var replicas = Optional.of(new NewPartitionReassignment(List.of(broker)));
+    site.admin.alterPartitionReassignments(Map.of(new TopicPartition(topic, 0), replicas)).all().get();
+    await(() -> leaderOf(topic), broker);
   }
 
   private static int leaderOf(String topic) throws Exception {

@@ -1,0 +1,145 @@
+package io.tidemark.connectors.kafka;
+
+import io.tidemark.connectors.kafka.TopicLink.Layout;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.FetchResponse;
+
+/** Checks what a fetch brought for each partition, and adds it to that partition's buffer. */
+final class FetchAnswers {
+  private static final int MAX_DAMAGED_FETCHES = 3;
+
+  /** How often to ask again a broker that knows of fewer leaders than the records read show. */
+  private static final int MAX_OUTDATED_FETCHES = 200;
+
+  /** What to do after an answer. */
+  enum Next {
+    GO_ON,
+    /** The budget has no room for the batches, so they were dropped. */
+    MAKE_ROOM,
+    /** The broker refused, perhaps because the partition has another leader. */
+    RETRY
+  }
+
+  /** Where a partition stood when it was asked for. */
+  record Asked(PartitionBuffer partition, long offset, int leaderEpoch, long caughtUpMillis) {}
+
+  private final TopicLink link;
+  private final Partitions partitions;
+  private final ReadBudget budget;
+  private final Tombstones tombstones;
+  private final Map<Integer, Integer> damagedFetches = new HashMap<>();
+  private final Map<Integer, Integer> outdatedFetches = new HashMap<>();
+  private long served;
+
+  FetchAnswers(TopicLink link, Partitions partitions, ReadBudget budget, Tombstones tombstones) {
+    this.link = link;
+    this.partitions = partitions;
+    this.budget = budget;
+    this.tombstones = tombstones;
+  }
+
+  Next take(Layout layout, Node leader, long askedMillis, Asked asked, PartitionData data)
+      throws UnreadableLog {
+    PartitionBuffer partition = asked.partition();
+    if (!isCurrent(asked)) {
+      return Next.GO_ON;
+    }
+    Errors error = Errors.forCode(data.errorCode());
+    if (error == Errors.OFFSET_OUT_OF_RANGE) {
+      return outOfRange(layout, asked);
+    }
+    if (error != Errors.NONE) {
+      partitions.trouble(
+          partition,
+          "the broker at %s:%d refuses to serve topic \"%s\": %s"
+              .formatted(leader.host(), leader.port(), link.topic(), error.message()));
+      return Next.RETRY;
+    }
+    if (FetchResponse.isDivergingEpoch(data)) {
+      return diverged(asked, data.divergingEpoch().endOffset());
+    }
+    try {
+      return append(leader, askedMillis, asked, data);
+    } catch (KafkaException e) {
+      if (damagedFetches.merge(partition.index, 1, Integer::sum) >= MAX_DAMAGED_FETCHES) {
+        throw new UnreadableLog("a batch from offset " + asked.offset() + " on is damaged", e);
+      }
+      return Next.GO_ON;
+    }
+  }
+
+  private Next outOfRange(Layout layout, Asked asked) throws UnreadableLog {
+    int index = asked.partition().index;
+    if (asked.leaderEpoch() > layout.leaderEpochs().getOrDefault(index, Integer.MAX_VALUE)
+        && outdatedFetches.merge(index, 1, Integer::sum) < MAX_OUTDATED_FETCHES) {
+      link.refreshElsewhere();
+      return Next.RETRY;
+    }
+    throw new UnreadableLog(
+        "offset %d is not in the log: retention removed unread events, or the log was truncated"
+            .formatted(asked.offset()));
+  }
+
+  /**
+   * A replica that was copied from a compacted log knows nothing of a leader epoch whose records
+   * are all gone. It then names an end that lies at or after what was read, which is no truncation.
+   */
+  private Next diverged(Asked asked, long endOffset) throws UnreadableLog {
+    if (endOffset < asked.offset()) {
+      throw new UnreadableLog(
+          "the log was truncated to offset %d after it had been read up to %d"
+              .formatted(endOffset, asked.offset()));
+    }
+    synchronized (partitions) {
+      asked.partition().hideLastEpoch();
+    }
+    return Next.GO_ON;
+  }
+
+  private Next append(Node leader, long askedMillis, Asked asked, PartitionData data)
+      throws UnreadableLog {
+    PartitionBuffer partition = asked.partition();
+    MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
+    Integer batchBytes = records.firstBatchSize();
+    long granted = FetchedBatches.heapBytes(records);
+    if (granted > 0 && !budget.fetched.tryTake(granted)) {
+      return Next.MAKE_ROOM;
+    }
+    try {
+      FetchedBatches fetched = FetchedBatches.of(data, granted);
+      if (!tombstones.allow(leader, asked, fetched)) {
+        return Next.GO_ON;
+      }
+      synchronized (partitions) {
+        if (isCurrent(asked)) {
+          partition.append(fetched, data.lastStableOffset(), askedMillis);
+          granted -= fetched.heapBytes();
+          partition.trouble = null;
+          partition.batchBytes = batchBytes == null ? partition.batchBytes : batchBytes;
+          partition.servedAt = fetched.all().isEmpty() ? partition.servedAt : ++served;
+          partitions.offer(partition);
+        }
+      }
+      damagedFetches.remove(partition.index);
+      outdatedFetches.remove(partition.index);
+      return Next.GO_ON;
+    } finally {
+      if (granted > 0) {
+        budget.fetched.giveBack(granted);
+      }
+    }
+  }
+
+  /** Returns whether the partition has neither been sought nor parked since. */
+  private boolean isCurrent(Asked asked) {
+    synchronized (partitions) {
+      return partitions.has(asked.partition()) && asked.partition().fetchOffset() == asked.offset();
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.tidemark.connectors.kafka;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+
+/**
+ * A batch that is being decompressed piece by piece, so that its unpacked size costs no memory. One
+ * thread uses it at a time.
+ */
+final class OpenBatch implements AutoCloseable {
+  private static final byte[] NONE = new byte[0];
+
+  /** How many records have not been passed yet. */
+  int remaining;
+
+  private final BufferSupplier buffers;
+  private final InputStream in;
+
+  /** Bytes that were unpacked and put back. */
+  private byte[] unread = NONE;
+
+  OpenBatch(DefaultRecordBatch batch, BufferSupplier buffers) {
+    this.buffers = buffers;
+    remaining = batch.countOrNull();
+    in = batch.recordInputStream(buffers);
+  }
+
+  /** Fills the array from an index on, and returns where the bytes end. */
+  int fill(byte[] bytes, int from) throws IOException {
+    System.arraycopy(unread, 0, bytes, from, unread.length);
+    int end = from + unread.length;
+    unread = NONE;
+    return end + in.readNBytes(bytes, end, bytes.length - end);
+  }
+
+  /** Makes the next {@link #fill} begin with these bytes. */
+  void putBack(byte[] bytes, int from, int end) {
+    unread = Arrays.copyOfRange(bytes, from, end);
+  }
+
+  void skip(long count) throws IOException {
+    in.skipNBytes(count);
+  }
+
+  /** Closes it, and returns its decompressor's buffers for use with another batch. */
+  BufferSupplier recycle() {
+    close();
+    return buffers;
+  }
+
+  @Override
+  public void close() {
+    try {
+      in.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,240 @@
+package io.tidemark.connectors.kafka;
+
+import io.tidemark.connectors.SourceReader;
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane's window on batches. It first cuts a slice: the next records of a partition that may be
+ * read now, which are unpacked into the window. Then it decodes them, which cannot fail.
+ */
+final class Slicer {
+  /** Small enough to stay in a core's second-level cache. */
+  private static final int WINDOW_BYTES = 128 << 10;
+
+  /** The same on every node, so that all reject the same records. */
+  private static final int LARGEST_RECORD_BYTES = 16 << 20;
+
+  /** A record lies in its window, a column, a parcel and the exchange's buffer. */
+  private static final int COPIES_OF_A_RECORD = 4;
+
+  /** Why a slice ends. */
+  enum End {
+    BATCH,
+    /** The batch has more records, which may be due. */
+    MORE,
+    /** The next record lies at or after the limit. */
+    LIMIT,
+    HORIZON,
+    /** The decoder or the budget is not ready for the next record. */
+    WAIT
+  }
+
+  /**
+   * What may be cut.
+   *
+   * @param position records before it are passed over
+   * @param resting the batch as the last slice left it, if there was one
+   */
+  record Order(
+      PartitionBuffer partition,
+      DefaultRecordBatch batch,
+      @Nullable OpenBatch resting,
+      long position,
+      long limit,
+      long horizonMillis) {}
+
+  // What the last cut gave.
+  End end = End.BATCH;
+  int count;
+  int bytes;
+  long lastOffset;
+  long lastMillis;
+  @Nullable OpenBatch resting;
+
+  /** The offset and the time of the record at which a slice of no records ended. */
+  long nextOffset;
+
+  long nextMillis;
+
+  private final ReadBudget budget;
+  private final RecordDecoder decoder;
+  private final byte[] window = new byte[WINDOW_BYTES];
+  private final RecordCursor record = new RecordCursor();
+  private @Nullable BufferSupplier spareBuffers;
+  private int firstByte;
+  private int oversizedBytes;
+  private long grantedBytes;
+
+  Slicer(ReadBudget budget, RecordDecoder decoder) {
+    this.budget = budget;
+    this.decoder = decoder;
+  }
+
+  RecordDecoder decoder() {
+    return decoder;
+  }
+
+  /** Cuts a slice of up to this many records. */
+  void cut(Order order, int maxEvents) throws UnreadableLog {
+    count = 0;
+    bytes = 0;
+    oversizedBytes = 0;
+    resting = null;
+    OpenBatch open = budget.resume(order.resting());
+    try {
+      if (open == null) {
+        BufferSupplier buffers = spareBuffers == null ? BufferSupplier.create() : spareBuffers;
+        spareBuffers = null;
+        open = new OpenBatch(order.batch(), buffers);
+      }
+      record.begin(order.batch(), window, open.fill(window, 0));
+      end = cut(order, open, maxEvents);
+      if (end == End.WAIT && record.bytes.length > WINDOW_BYTES) {
+        // The record is not kept while it waits, so its batch is unpacked again.
+        record.bytes = window;
+      } else if (end != End.BATCH) {
+        open.putBack(record.bytes, record.at, record.end);
+        budget.rest(open);
+        resting = open;
+      }
+    } catch (IOException | KafkaException e) {
+      throw new UnreadableLog(
+          "the batch at offset " + order.batch().baseOffset() + " cannot be decompressed", e);
+    } finally {
+      if (resting == null && open != null) {
+        spareBuffers = open.recycle();
+      }
+    }
+  }
+
+  /** Adds the last slice's records to the decoder's rows. */
+  void decode(int partition, SourceReader.Sink sink) throws UnreadableLog {
+    if (oversizedBytes > 0) {
+      String reason = "the record has %d bytes, and the limit is 16 MiB".formatted(oversizedBytes);
+      sink.rejected(partition, lastOffset, reason, new byte[0]);
+    } else if (count > 0) {
+      record.at = firstByte;
+      for (int i = 0; i < count && record.next(); i++) {
+        decoder.add(partition, record, sink);
+      }
+      decoder.settle(partition, record, sink);
+    }
+    record.bytes = window;
+  }
+
+  /** Says that the rows have been handed on, and returns the bytes of the large ones among them. */
+  long release() {
+    long granted = grantedBytes;
+    grantedBytes = 0;
+    if (granted > 0) {
+      budget.largeRecords.giveBack(granted);
+    }
+    return granted / COPIES_OF_A_RECORD;
+  }
+
+  /** Leaves the cursor before the first record that the slice does not have. */
+  private End cut(Order order, OpenBatch open, int maxEvents) throws IOException, UnreadableLog {
+    while (open.remaining > 0) {
+      // The first record stands at the window's start, with as many as possible after it to vote.
+      if (record.at > 0) {
+        refill(open);
+      }
+      int size = record.peek();
+      if (record.offset < order.position()) {
+        pass(open, size);
+        passWholeRecordsBefore(order.position(), open);
+        continue;
+      }
+      nextOffset = record.offset;
+      nextMillis = record.timeMillis;
+      if (record.offset >= order.limit()) {
+        return End.LIMIT;
+      }
+      if (record.timeMillis > order.horizonMillis()) {
+        nextMillis = order.partition().dueMillis(record.timeMillis, record.timesAfter(size));
+        if (nextMillis > order.horizonMillis()) {
+          return End.HORIZON;
+        }
+      }
+      if (size > LARGEST_RECORD_BYTES) {
+        note(size);
+        oversizedBytes = size;
+        pass(open, size);
+      } else if ((size > WINDOW_BYTES && !widen(open, size)) || !take(order, open, maxEvents)) {
+        return End.WAIT;
+      }
+      return open.remaining > 0 ? End.MORE : End.BATCH;
+    }
+    return End.BATCH;
+  }
+
+  /** Takes the first record, which is due, and those after it that plainly are. */
+  private boolean take(Order order, OpenBatch open, int maxEvents) throws UnreadableLog {
+    firstByte = record.at;
+    int most = Math.min(maxEvents, open.remaining);
+    int start = record.at;
+    while (count < most && record.next()) {
+      if (record.offset >= order.limit()
+          || (record.timeMillis > order.horizonMillis() && count > 0)
+          || !decoder.isReadyFor(record)) {
+        record.at = start;
+        open.remaining -= count;
+        return count > 0;
+      }
+      note(record.at - start);
+      start = record.at;
+    }
+    if (count == 0) {
+      throw record.malformed();
+    }
+    open.remaining -= count;
+    return true;
+  }
+
+  private void note(int size) {
+    count++;
+    bytes += size;
+    lastOffset = record.offset;
+    lastMillis = record.timeMillis;
+  }
+
+  /** Gives one large record an array of its own, if the budget allows that now. */
+  private boolean widen(OpenBatch open, int size) throws IOException {
+    long needed = (long) COPIES_OF_A_RECORD * size;
+    if (!budget.largeRecords.tryTake(needed)) {
+      return false;
+    }
+    grantedBytes += needed;
+    record.bytes = Arrays.copyOf(window, size);
+    record.end = open.fill(record.bytes, record.end);
+    return true;
+  }
+
+  private void refill(OpenBatch open) throws IOException {
+    int kept = record.end - record.at;
+    System.arraycopy(window, record.at, window, 0, kept);
+    record.at = 0;
+    record.end = open.fill(window, kept);
+  }
+
+  private void pass(OpenBatch open, int size) throws IOException {
+    int inWindow = Math.min(size, record.end - record.at);
+    record.at += inWindow;
+    open.skip(size - inWindow);
+    open.remaining--;
+  }
+
+  private void passWholeRecordsBefore(long position, OpenBatch open) throws UnreadableLog {
+    int start = record.at;
+    while (open.remaining > 0 && record.next() && record.offset < position) {
+      start = record.at;
+      open.remaining--;
+    }
+    record.at = start;
+  }
+}

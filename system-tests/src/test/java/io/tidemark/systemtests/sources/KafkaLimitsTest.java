@@ -1,0 +1,196 @@
+package io.tidemark.systemtests.sources;
+
+import static io.tidemark.systemtests.sources.KafkaCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.testkit.FreePorts;
+import io.tidemark.testkit.KafkaBroker;
+import io.tidemark.testkit.LocalCluster;
+import io.tidemark.testkit.TcpProxy;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Topics and links that once killed nodes or stopped them in silence. The property {@code memory}
+ * sets the nodes' size.
+ */
+@Timeout(180)
+class KafkaLimitsTest {
+  private static final String COLUMNS = "n BIGINT, pad TEXT";
+
+  @TempDir static Path dir;
+  private static KafkaCluster site;
+  private static TcpProxy slowLink;
+
+  @BeforeAll
+  static void start() throws Exception {
+    int port = FreePorts.range(3);
+    slowLink = new TcpProxy(port + 2);
+    slowLink.limit(24_000_000);
+    String listeners =
+        "PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d,SLOW://".formatted(port, port + 1);
+    Map<String, String> settings =
+        Map.of(
+            "listeners", listeners + "127.0.0.1:" + (port + 2),
+            "advertised.listeners", listeners + slowLink.address(),
+            "listener.security.protocol.map", "PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SLOW:PLAINTEXT",
+            "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+            "allow.everyone.if.no.acl.found", "true",
+            "log.index.size.max.bytes", "65536");
+    site =
+        new KafkaCluster(
+            KafkaBroker.start(
+                new KafkaBroker.Options(dir.resolve("kafka"), port, port + 1, 512, null, settings)),
+            dir.resolve("cluster"),
+            new LocalCluster.Options(3, 0, System.getProperty("memory", "1g"), 16, "", ""));
+  }
+
+  @AfterEach
+  void noNodeHasDied() {
+    assertThat(site.cluster.status()).isEqualTo(site.cluster.members());
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    site.close();
+    slowLink.close();
+  }
+
+  @Test
+  void batchesThatUnpackTo23MegabytesAreReadFrom64Partitions() throws Exception {
+    site.kafka.createTopic("packed", 64);
+    String event = event("x".repeat(10_000));
+    try (var producer = zstdProducer()) {
+      for (int partition = 0; partition < 64; partition++) {
+        send(producer, "packed", partition, event, 2300);
+        producer.flush();
+      }
+    }
+    assertThat(total("packed", site.kafka.address())).isEqualTo("147200|1472000000");
+  }
+
+  @Test
+  void aThousandPartitionsAreRead() throws Exception {
+    site.kafka.createTopic("wide", 1000);
+    String event = event("x".repeat(1000));
+    try (var producer = site.producer(Map.of("compression.type", "zstd", "batch.size", 1_000_000, "linger.ms", 5000))) {
+      for (int partition = 0; partition < 1000; partition++) {
+        send(producer, "wide", partition, event, 800);
+        if (partition % 20 == 0) {
+          producer.flush();
+        }
+      }
+    }
+    assertThat(total("wide", site.kafka.address())).isEqualTo("800000|800000000");
+    site.run("DROP SOURCE wide CASCADE");
+  }
+
+  @Test
+  void eventsOf900KilobytesAreReadAndOneOf20MegabytesIsRejected() throws Exception {
+    site.kafka.createTopic("large", 1);
+    try (var producer = zstdProducer()) {
+      send(producer, "large", 0, event("x".repeat(900_000)), 1000);
+      send(producer, "large", 0, event("x".repeat(20_000_000)), 1);
+      send(producer, "large", 0, event("x".repeat(15_000_000)), 3);
+    }
+    assertThat(total("large", site.kafka.address())).isEqualTo("1003|945000000");
+    assertThat(site.query("SELECT event_offset, reason FROM tidemark.rejected_events"))
+        .startsWith("1000|")
+        .endsWith("the limit is 16 MiB");
+  }
+
+  @Test
+  void aBacklogCrossesALinkOf24Megabits() throws Exception {
+    site.kafka.createTopic("far", 24);
+    Random random = new Random(1);
+    byte[] noise = new byte[7500];
+    for (int i = 0; i < 2400; i++) {
+      random.nextBytes(noise);
+      send(site.producer, "far", i % 24, event(Base64.getEncoder().encodeToString(noise)), 1);
+    }
+    site.producer.flush();
+    assertThat(total("far", slowLink.address())).isEqualTo("2400|24000000");
+  }
+
+  @Test
+  void aSourceThatMayNotBeReadSaysSoAndHoldsNoOtherBack() throws Exception {
+    for (String name : List.of("denied", "healthy")) {
+      site.kafka.createTopic(name, 1);
+      site.createSource(name, COLUMNS, site.kafka.address(), "");
+    }
+    site.run(
+        "CREATE MATERIALIZED VIEW both_sources AS SELECT count(*) AS n FROM"
+            + " (SELECT n FROM denied UNION ALL SELECT n FROM healthy) AS events");
+    site.run("CREATE MATERIALIZED VIEW only_healthy AS SELECT count(*) AS n FROM healthy");
+    site.run("ALTER SOURCE denied PAUSE");
+    AclBinding denial = right(AclOperation.READ, AclPermissionType.DENY);
+    site.admin.createAcls(List.of(right(AclOperation.ALL, AclPermissionType.ALLOW), denial)).all().get();
+    Thread.sleep(1000);
+    site.producer.send(new ProducerRecord<>("denied", event(""))).get();
+    site.run("ALTER SOURCE denied RESUME");
+
+    await(() -> site.source("state, lag_events", "denied"), "unreachable|1");
+    assertThat(site.source("error", "denied")).contains("authorization failed");
+    Thread.sleep(2000);
+    site.producer.send(new ProducerRecord<>("healthy", event(""))).get();
+    site.await("SELECT n FROM only_healthy", "1");
+
+    site.admin.deleteAcls(List.of(denial.toFilter())).all().get();
+    site.await("SELECT n FROM both_sources", "2");
+    await(() -> site.source("state, lag_events", "denied"), "running|0");
+  }
+
+  private static AclBinding right(AclOperation operation, AclPermissionType permission) {
+    return new AclBinding(
+        new ResourcePattern(ResourceType.TOPIC, "denied", PatternType.LITERAL),
+        new AccessControlEntry("User:ANONYMOUS", "*", operation, permission));
+  }
+
+  /** Creates a view over the whole topic, and returns its count of events and of characters. */
+  private static String total(String name, String brokers) throws Exception {
+    site.createSource(name, COLUMNS, brokers, "");
+    site.run(
+        "CREATE MATERIALIZED VIEW %s_total AS SELECT sum(n) AS n, sum(length(pad)) AS size FROM %s"
+            .formatted(name, name));
+    return site.query("SELECT n, size FROM " + name + "_total");
+  }
+
+  private static KafkaProducer<String, String> zstdProducer() {
+    return site.producer(
+        Map.of(
+            "compression.type", "zstd",
+            "batch.size", 25_000_000,
+            "max.request.size", 30_000_000,
+            "buffer.memory", 80_000_000,
+            "linger.ms", 5000));
+  }
+
+  private static void send(
+      KafkaProducer<String, String> producer, String topic, int partition, String event, int times) {
+    for (int i = 0; i < times; i++) {
+      var _ = producer.send(new ProducerRecord<>(topic, partition, null, event));
+    }
+  }
+
+  private static String event(String padding) {
+    return "{\"n\": 1, \"pad\": \"" + padding + "\"}";
+  }
+}
