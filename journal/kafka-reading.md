@@ -28,8 +28,8 @@ Our own fetches, for correctness first and for half the fetch cost second.
 
 - A fetch names the topic by id, so a broker cannot answer from a recreated topic.
 - It names the last leader epoch seen, so a log that was truncated and has grown again is caught.
-- Batches wait compressed, and are decompressed one at a time into an array that is used again.
-- Sockets are polled by the thread that decodes. There is no hand-over and no thread for each reader.
+- Batches wait compressed, and are decompressed piece by piece into an array that is used again.
+- Sockets were at first polled by the thread that decodes, which the figures on this page are from. Now [a worker's lanes share one reader](sharing-readers.md).
 - Host names are looked up on another thread.
 
 The library still does the protocol, version negotiation, reconnection, checksums and codecs. The
@@ -58,3 +58,33 @@ refused a first batch and took the second. The producer now waits for every part
 request in flight, and still checks the offsets that it is given.
 
 Changes of leader came later: see [the reading against Kafka's source](reading-the-specifications.md#kafka).
+
+## Deletes that compaction has removed
+
+A compacted log does not say what a gap held. But a tombstone stays for `delete.retention.ms` after it is written, and one matters only if an
+earlier value of its key was read. So a gap is dangerous only if both the last moment at which the tables were complete, and the start of
+the first read, lie further back than that. The source then stops.
+
+The better answer would heal the table: read the log again and delete the keys that it no longer has. That needs a mark on each stored row
+and a sweep in the dataflow, and is not built. The rule above can stop a source that has missed nothing. It has two allowances for very
+short retentions, which Kafka's own consumers cannot use safely either: a reader that was at the log's end within 2 s, and a first read's first minute.
+
+## Whose end offsets count
+
+A leader that is cut off from the controller goes on answering with its old offsets. Any successor is one of the partition's replicas, so each
+round now asks all live replicas who leads, and counts only if none names a later leader. The price is that a dead follower makes the source
+`unreachable` until Kafka has fenced it, some 9 s by default. A majority of replicas would not do: it may be cut off together.
+
+My first test of this passed on the old code. The second broker found the controller's real address in its first answer and went round the
+link that the test cut. The controller now advertises the link itself.
+
+## Stray record times
+
+The obvious fix, to date a record by the least time that follows it, lets one late record pull everything before it through the horizon. A record
+that is not due is therefore dated by the median of the next 15 records, or of the next 15 batches, if either is earlier than its own time.
+
+## A new replica of a compacted log
+
+A broker answers "diverging" if it has no record of the leader epoch that a fetch names. A replica that was copied after compaction removed all of
+that epoch's records has none. It is truncation only if the end that the broker names lies before our offset, as in Kafka's own consumer. Otherwise
+the next fetch names no epoch, and its first batch must not be of an earlier one.

@@ -3,7 +3,10 @@ package io.tidemark.connectors;
 import io.tidemark.types.Batch;
 import java.util.Optional;
 
-/** Reads some partitions of one source. It belongs to one thread, and no call blocks. */
+/**
+ * Reads some partitions of one source, for all lanes of a worker. No call blocks. Any thread may
+ * make any call, but {@link #seek}, {@link #unassign} and {@link #close} may not overlap a poll.
+ */
 public interface SourceReader extends AutoCloseable {
   /** Stands for no limit on offsets or times. */
   long UNLIMITED = Long.MAX_VALUE;
@@ -42,6 +45,14 @@ public interface SourceReader extends AutoCloseable {
   /** Keeps the partition's position from passing an offset, until it is limited anew. */
   void limit(int partition, long endOffset);
 
+  /**
+   * Asks for a call whenever a poll may find something new. Returns false if the reader cannot
+   * tell, and has to be polled regularly.
+   */
+  default boolean onArrival(Runnable listener) {
+    return false;
+  }
+
   /** Says when, by the clock's nanos, the caller wants all that the log then has to be at hand. */
   default void aimAt(long nanos) {}
 
@@ -54,7 +65,8 @@ public interface SourceReader extends AutoCloseable {
 
   /**
    * Returns the offset before which all of the partition's events, and no others, have been
-   * delivered. It moves past gaps, aborted transactions and markers.
+   * delivered, or will be by the polls that are under way. It moves past gaps, aborted transactions
+   * and markers.
    */
   long position(int partition);
 

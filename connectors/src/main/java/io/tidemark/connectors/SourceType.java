@@ -14,7 +14,7 @@ public interface SourceType {
   interface Surroundings {
     Clock clock();
 
-    /** Returns the loop on which monitors work. Its tasks never block. */
+    /** Returns a loop of ordinary priority, whose tasks never block. */
     Loop monitorLoop();
 
     /** Returns the loop for calls that may block, such as looking up a host name. */

@@ -206,7 +206,8 @@ class KafkaRulesTest {
       for (int time : new int[] {10, 9000, 20, 30, 40, 50, 1, 60, 70}) {
         var _ =
             producer.send(
-                new ProducerRecord<>(topic.name, partition, (long) time, "", TestTopic.event(time)));
+                new ProducerRecord<>(
+                    topic.name, partition, (long) time, "", TestTopic.event(time)));
         if (partition == 1) {
           producer.flush();
         }

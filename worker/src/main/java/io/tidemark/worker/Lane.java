@@ -1,7 +1,7 @@
 package io.tidemark.worker;
 
 import io.tidemark.runtime.Loop;
-import io.tidemark.worker.sources.Intake;
+import io.tidemark.worker.sources.SharedIntake;
 
-/** One of the threads that run the dataflow, with the source readers that belong to it. */
-public record Lane(Loop loop, Intake intake) {}
+/** One of the threads that run the dataflow, with the source readers that all of them share. */
+public record Lane(Loop loop, SharedIntake intake) {}

@@ -29,7 +29,7 @@ import io.tidemark.worker.copies.Copies;
 import io.tidemark.worker.copies.CopyMessage;
 import io.tidemark.worker.copies.Transfers;
 import io.tidemark.worker.epochs.Rehearsal;
-import io.tidemark.worker.sources.Intake;
+import io.tidemark.worker.sources.SharedIntake;
 import io.tidemark.worker.status.StatusReports;
 import io.tidemark.worker.status.Uplink;
 import java.time.Duration;
@@ -104,12 +104,10 @@ public final class Worker {
     uplink = new Uplink(platform, control, () -> settings.roster().get().coordinators());
     reports =
         new StatusReports(platform.clock(), control, uplink, settings, utilisation, this::standing);
+    SharedIntake intake = new SharedIntake(connectors, platform.clock(), settings.lanes());
     lanes =
         IntStream.range(0, settings.lanes())
-            .mapToObj(i ->
-                new Lane(
-                    utilisation.measure(platform.newLaneLoop("lane-" + i)),
-                    new Intake(connectors, platform.clock())))
+            .mapToObj(i -> new Lane(utilisation.measure(platform.newLaneLoop("lane-" + i)), intake))
             .toList();
     random = platform.newRandom();
     copyRandom = platform.newRandom();

@@ -1,7 +1,5 @@
 package io.tidemark.bench.load;
 
-import java.util.SplittableRandom;
-import java.util.Set;
 import io.tidemark.connectors.marketplace.Event;
 import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.connectors.marketplace.Field;
@@ -9,6 +7,8 @@ import io.tidemark.connectors.marketplace.Marketplace;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /** Writes one stream's events as JSON. It belongs to one thread. */

@@ -107,7 +107,9 @@ final class Run {
       return new ForeignEvents(marketplace.schedule());
     }
     if (!options.generator) {
-      return testbed.cpus().behindQueries(() -> EventLoad.start(marketplace, testbed.brokers(), options.untidy));
+      return testbed
+          .cpus()
+          .behindQueries(() -> EventLoad.start(marketplace, testbed.brokers(), options.untidy));
     }
     if (options.hotPartition || options.untidy) {
       throw new IllegalArgumentException("--hot-partition and --untidy need Kafka");

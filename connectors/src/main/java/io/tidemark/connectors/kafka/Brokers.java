@@ -1,13 +1,9 @@
 package io.tidemark.connectors.kafka;
 
-import org.apache.kafka.common.network.NetworkReceive;
-import org.apache.kafka.common.network.KafkaChannel;
-import org.apache.kafka.common.network.InvalidReceiveException;
-import org.apache.kafka.common.memory.MemoryPool;
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
 import org.apache.kafka.clients.ManualMetadataUpdater;
@@ -16,16 +12,21 @@ import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.RequestCompletionHandler;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.InvalidReceiveException;
+import org.apache.kafka.common.network.KafkaChannel;
+import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.helpers.NOPLogger;
 
-/** Connections to brokers, driven by one thread that they never block. */
+/** Connections to brokers, driven by one thread. */
 final class Brokers implements AutoCloseable {
   private static final String CLIENT_ID = "tidemark";
   private static final int REQUESTS_PER_BROKER = 1;
@@ -37,6 +38,8 @@ final class Brokers implements AutoCloseable {
 
   /** A broker that has been silent for this long is in trouble. */
   private static final int SILENCE_MILLIS = 1000;
+
+  private static final long MEMORY_PAUSE_NANOS = 1_000_000;
 
   /** What is awaited from one broker, and when its last byte came or was due. */
   private static final class Awaited {
@@ -89,7 +92,7 @@ final class Brokers implements AutoCloseable {
             LAST_RECONNECT_MILLIS,
             Selectable.USE_DEFAULT_BUFFER_SIZE,
             Selectable.USE_DEFAULT_BUFFER_SIZE,
-            TIMEOUT_MILLIS,
+            /* defaultRequestTimeoutMs= */ Integer.MAX_VALUE,
             TIMEOUT_MILLIS,
             TIMEOUT_MILLIS,
             Time.SYSTEM,
@@ -168,15 +171,29 @@ final class Brokers implements AutoCloseable {
   }
 
   /**
-   * Moves whatever bytes the sockets can take or give, and runs the handlers of responses. They may
-   * not keep a response's bytes.
+   * Waits up to this long for the sockets, moves whatever bytes they can take or give, and runs the
+   * handlers of responses. Those may not keep a response's bytes.
    */
-  void poll() {
+  void poll(long nanos) {
+    if (lacksMemory) {
+      // A connection that waits for memory stays readable, so the selector would not sleep.
+      LockSupport.parkNanos(MEMORY_PAUSE_NANOS);
+    }
     lacksMemory = false;
-    client.poll(0, Time.SYSTEM.milliseconds());
+    client.poll(Math.ceilDiv(Math.max(0, nanos), 1_000_000), Time.SYSTEM.milliseconds());
     selector.completedReceives().forEach(receive -> buffers.takeBack(receive.payload()));
     selector.clearCompletedReceives();
     awaited.entrySet().removeIf(entry -> isOver(entry.getKey(), entry.getValue()));
+  }
+
+  /** Ends the current or the next wait in {@link #poll}. Safe from any thread. */
+  void wakeUp() {
+    selector.wakeup();
+  }
+
+  /** Gives up the request that the broker has, and its connection. */
+  void hangUp(Node broker) {
+    client.disconnect(broker.idString());
   }
 
   private boolean isOver(Node broker, Awaited answer) {
@@ -190,7 +207,7 @@ final class Brokers implements AutoCloseable {
       answer.heardMillis = nowMillis();
     } else if (nowMillis() - answer.heardMillis > TIMEOUT_MILLIS
         && client.hasInFlightRequests(broker.idString())) {
-      client.disconnect(broker.idString());
+      hangUp(broker);
     }
     return failed(broker) || client.isReady(broker, Time.SYSTEM.milliseconds());
   }

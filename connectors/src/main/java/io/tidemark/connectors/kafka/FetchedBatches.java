@@ -26,7 +26,8 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
  * @param all the whole batches of any kind
  * @param heapBytes the memory that the committed batches keep
  */
-record FetchedBatches(List<DefaultRecordBatch> committed, List<DefaultRecordBatch> all, long heapBytes) {
+record FetchedBatches(
+    List<DefaultRecordBatch> committed, List<DefaultRecordBatch> all, long heapBytes) {
   /** The objects that stand for a batch, which may be larger than its bytes. */
   private static final int BYTES_PER_BATCH = 128;
 
@@ -44,7 +45,8 @@ record FetchedBatches(List<DefaultRecordBatch> committed, List<DefaultRecordBatc
     // A copy, or a partition that has to wait would keep the whole response in memory.
     MemoryRecords shared = (MemoryRecords) FetchResponse.recordsOrFail(data);
     int whole = shared.validBytes();
-    ByteBuffer own = ByteBuffer.allocate(whole).put(0, shared.buffer(), shared.buffer().position(), whole);
+    ByteBuffer own =
+        ByteBuffer.allocate(whole).put(0, shared.buffer(), shared.buffer().position(), whole);
 
     Queue<AbortedTransaction> upcoming =
         new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));

@@ -26,13 +26,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps partitions' buffers filled within the reader's quota, with one fetch in flight to each
- * leader.
+ * leader. It belongs to the link's thread.
  *
  * <p>Fetches name the topic by its id, so a broker cannot answer from a recreated topic, and name
  * the last leader epoch seen, so a broker tells us if it has replaced records that we have read.
  * They name the leader's own epoch too, or a broker that no longer leads would go on answering.
  */
-final class Fetcher implements AutoCloseable {
+final class Fetcher {
   private static final short FIRST_VERSION_WITH_TOPIC_IDS = 13;
 
   private static final int LEAST_CHUNK_BYTES = 16 << 10;
@@ -45,13 +45,21 @@ final class Fetcher implements AutoCloseable {
   /** Fetches are sized to take about this long, so that events flow evenly over a slow link. */
   private static final long FETCH_NANOS = Duration.ofMillis(250).toNanos();
 
-  // The broker waits for this much or this long, so that one fetch carries many batches.
-  private static final int MIN_FETCH_BYTES = 256 << 10;
-  private static final int MAX_WAIT_MILLIS = 50;
+  /**
+   * A broker answers as soon as it has one record. While they keep coming, fetches are this far
+   * apart, so that each carries many.
+   */
+  private static final long PACE_NANOS = Duration.ofMillis(20).toNanos();
 
-  /** While the broker has nothing more to give, a look at the sockets is not worth its cost. */
-  private static final long QUIET_NANOS = Duration.ofMillis(5).toNanos();
+  // A fetch waits in the broker for as long as the topic has been quiet, within these bounds.
+  private static final int LEAST_WAIT_MILLIS = 20;
+  private static final int MOST_WAIT_MILLIS = 2000;
 
+  /** A wait that a seek is not made to sit out. */
+  private static final long LONG_WAIT_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final long LONGEST_SLEEP_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long DECODER_RETRY_NANOS = Duration.ofMillis(10).toNanos();
   private static final long ERROR_PAUSE_NANOS = Duration.ofMillis(20).toNanos();
 
   /** A broker's metadata may trail the others' for a moment after a topic is created anew. */
@@ -63,13 +71,27 @@ final class Fetcher implements AutoCloseable {
   /** The fetches to one leader. */
   private static final class Line {
     int mostBytes = FIRST_FETCH_BYTES;
-    long nextNanos;
+    long pausedUntilNanos;
+    long sentNanos;
+    long waitEndNanos;
+    long lastRecordNanos;
     boolean inFlight;
+
+    Line(long nowNanos) {
+      pausedUntilNanos = nowNanos;
+      sentNanos = nowNanos - PACE_NANOS;
+      lastRecordNanos = nowNanos;
+    }
   }
 
   /** One fetch. */
   private record Fetch(
-      Layout layout, Node leader, long nanos, long wallMillis, Map<Integer, Asked> partitions) {}
+      Layout layout,
+      Node leader,
+      long nanos,
+      long wallMillis,
+      boolean waits,
+      Map<Integer, Asked> partitions) {}
 
   private final TopicLink link;
   private final Partitions partitions;
@@ -79,10 +101,16 @@ final class Fetcher implements AutoCloseable {
   private final FetchAnswers answers;
   private final Map<Node, Line> lines = new HashMap<>();
   private long secondOpinionNanos;
-  private long lastPollNanos;
-  private long aimNanos;
+  private long retryNanos;
+  private volatile long aimNanos;
+
+  /** When the next step is due, unless something happens before. */
+  private long wakeNanos;
+
+  /** Whether the lanes may have something new. */
+  private boolean arrived;
+
   private OptionalLong otherIdSinceNanos = OptionalLong.empty();
-  private @Nullable UnreadableLog failure;
 
   Fetcher(TopicLink link, Partitions partitions, ReadBudget budget, Clock clock) {
     this.link = link;
@@ -91,48 +119,56 @@ final class Fetcher implements AutoCloseable {
     this.clock = clock;
     tombstones = new Tombstones(link, clock);
     answers = new FetchAnswers(link, partitions, budget, tombstones);
-    lastPollNanos = clock.nanos() - QUIET_NANOS;
+    retryNanos = clock.nanos();
     aimNanos = clock.nanos();
     secondOpinionNanos = clock.nanos();
-    budget.countReaders(1);
   }
 
   void needsDeletesSince(long wallMillis) {
     tombstones.neededSince(wallMillis);
   }
 
-  /** Lets no fetch wait past an instant. */
+  /** Has a fetch go out at this instant, whatever the pace. Safe from any thread. */
   void aimAt(long nanos) {
     aimNanos = nanos;
   }
 
-  /** Takes in the answers that have come, and asks for more. */
-  void poll() throws UnreadableLog {
-    if (clock.nanos() - lastPollNanos < QUIET_NANOS
-        && partitions.all().stream().allMatch(PartitionBuffer::isCaughtUp)) {
-      return;
-    }
-    lastPollNanos = clock.nanos();
-    if (lastPollNanos - secondOpinionNanos > SECOND_OPINION_NANOS) {
-      secondOpinionNanos = lastPollNanos;
-      link.refreshElsewhere();
-    }
-    link.poll();
-    if (failure != null) {
-      throw failure;
-    }
+  /** Sends the fetches that are due, and waits for an answer or for the next to be due. */
+  void step() {
+    long nowNanos = clock.nanos();
+    wakeNanos = nowNanos + LONGEST_SLEEP_NANOS;
     Layout layout = link.layout();
     if (layout == null) {
       noteTrouble(link.problem());
-    } else if (isSameTopic(layout) && sendFetches(layout)) {
-      link.poll();
+    } else if (partitions.mayFetch() && isSameTopic(layout)) {
+      askForSecondOpinion(layout);
+      sendFetches(layout);
+    }
+    if (partitions.isAnyWaiting()) {
+      wakeAt(retryNanos);
+    }
+    link.poll(wakeNanos - clock.nanos());
+    if (partitions.isAnyWaiting() && clock.nanos() - retryNanos >= 0) {
+      retryNanos = clock.nanos() + DECODER_RETRY_NANOS;
+      partitions.retry();
+      arrived = true;
+    }
+    if (arrived) {
+      arrived = false;
+      partitions.announce();
     }
   }
 
-  @Override
-  public void close() {
-    link.close();
-    budget.countReaders(-1);
+  private void wakeAt(long nanos) {
+    wakeNanos = nanos - wakeNanos < 0 ? nanos : wakeNanos;
+  }
+
+  private void askForSecondOpinion(Layout layout) {
+    long pauseNanos = (layout.replicas().size() > 1 ? 1 : 10) * SECOND_OPINION_NANOS;
+    if (clock.nanos() - secondOpinionNanos > pauseNanos) {
+      secondOpinionNanos = clock.nanos();
+      link.refreshElsewhere();
+    }
   }
 
   private void noteTrouble(@Nullable String problem) {
@@ -143,7 +179,7 @@ final class Fetcher implements AutoCloseable {
     }
   }
 
-  private boolean isSameTopic(Layout layout) throws UnreadableLog {
+  private boolean isSameTopic(Layout layout) {
     String identity = layout.identity();
     synchronized (partitions) {
       if (partitions.all().stream().allMatch(partition -> partition.identity.equals(identity))) {
@@ -155,7 +191,7 @@ final class Fetcher implements AutoCloseable {
       otherIdSinceNanos = OptionalLong.of(clock.nanos());
     } else if (!link.refreshing()
         && clock.nanos() - otherIdSinceNanos.getAsLong() > RECREATION_DOUBT_NANOS) {
-      throw new UnreadableLog("it was deleted and created again");
+      partitions.fail(new UnreadableLog("it was deleted and created again"));
     }
     if (!link.refreshing()) {
       link.refresh();
@@ -163,28 +199,47 @@ final class Fetcher implements AutoCloseable {
     return false;
   }
 
-  private boolean sendFetches(Layout layout) {
+  private void sendFetches(Layout layout) {
     Map<Node, List<PartitionBuffer>> byLeader = byLeader(layout);
-    boolean sent = false;
-    for (Map.Entry<Node, List<PartitionBuffer>> led : byLeader.entrySet()) {
-      Node leader = led.getKey();
-      Line line = lines.computeIfAbsent(leader, _ -> newLine());
+    byLeader.forEach((leader, led) -> {
+      Line line = lines.computeIfAbsent(leader, _ -> new Line(clock.nanos()));
       String trouble = link.brokers().lastingTrouble(leader);
       if (trouble != null) {
-        led.getValue().forEach(partition -> partitions.trouble(partition, trouble));
+        led.forEach(partition -> partitions.trouble(partition, trouble));
         link.refresh();
       }
-      if (!line.inFlight && clock.nanos() - line.nextNanos >= 0 && link.brokers().ready(leader)) {
-        sent |= send(layout, leader, line, led.getValue(), byLeader.size());
+      if (line.inFlight) {
+        if (line.waitEndNanos - clock.nanos() > LONG_WAIT_NANOS && isAnyNew(led)) {
+          line.waitEndNanos = clock.nanos();
+          link.brokers().hangUp(leader);
+        }
+      } else if (clock.nanos() - line.pausedUntilNanos < 0) {
+        wakeAt(line.pausedUntilNanos);
+      } else if (clock.nanos() - pacedNanos(line) < 0 && areCaughtUp(led)) {
+        wakeAt(pacedNanos(line));
+      } else if (link.brokers().ready(leader)) {
+        send(layout, leader, line, led, byLeader.size());
+      } else {
+        wakeAt(clock.nanos() + TopicLink.RETRY_NANOS);
       }
-    }
-    return sent;
+    });
   }
 
-  private Line newLine() {
-    Line line = new Line();
-    line.nextNanos = clock.nanos();
-    return line;
+  private long pacedNanos(Line line) {
+    long untilAimNanos = aimNanos - line.sentNanos;
+    return line.sentNanos + (untilAimNanos > 0 ? Math.min(untilAimNanos, PACE_NANOS) : PACE_NANOS);
+  }
+
+  private boolean isAnyNew(List<PartitionBuffer> led) {
+    synchronized (partitions) {
+      return !led.stream().allMatch(PartitionBuffer::hasAnswered);
+    }
+  }
+
+  private boolean areCaughtUp(List<PartitionBuffer> led) {
+    synchronized (partitions) {
+      return led.stream().allMatch(PartitionBuffer::isCaughtUp);
+    }
   }
 
   private Map<Node, List<PartitionBuffer>> byLeader(Layout layout) {
@@ -203,16 +258,17 @@ final class Fetcher implements AutoCloseable {
     return byLeader;
   }
 
-  /** Returns whether there was anything to ask for, and room for it. */
-  private boolean send(Layout layout, Node leader, Line line, List<PartitionBuffer> led, int leaders) {
+  /** Asks for the partitions that want more, if there is room. */
+  private void send(Layout layout, Node leader, Line line, List<PartitionBuffer> led, int leaders) {
     long room = budget.quota() / 2;
     int fetchBytes = Math.clamp(room / leaders, LEAST_FETCH_BYTES, line.mostBytes);
     Map<TopicPartition, FetchRequest.PartitionData> wanted = new LinkedHashMap<>();
     Map<Integer, Asked> asked = new HashMap<>();
     boolean caughtUp = true;
     synchronized (partitions) {
-      if (!makeRoom(room)) {
-        return false;
+      if (!partitions.mayFetch() || !makeRoom(room)) {
+        partitions.awaitRoom();
+        return;
       }
       // Those that are behind share the room, so one hot partition gets all of it.
       long behind = led.stream().filter(partition -> !partition.isCaughtUp()).count();
@@ -239,13 +295,18 @@ final class Fetcher implements AutoCloseable {
                   bytes,
                   Optional.ofNullable(layout.leaderEpochs().get(partition.index)),
                   lastEpoch));
+        } else {
+          partitions.awaitRoom();
         }
       }
     }
     if (asked.isEmpty()) {
-      return false;
+      return;
     }
-    int waitMillis = caughtUp ? waitMillis() : 0;
+    // A partition that was left out cannot be fetched until this fetch is back.
+    long quietNanos = asked.size() == led.size() ? clock.nanos() - line.lastRecordNanos : 0;
+    int waitMillis =
+        caughtUp ? Math.clamp(quietNanos / 1_000_000, LEAST_WAIT_MILLIS, MOST_WAIT_MILLIS) : 0;
     FetchRequest.Builder request =
         new FetchRequest.Builder(
                 FIRST_VERSION_WITH_TOPIC_IDS,
@@ -253,14 +314,15 @@ final class Fetcher implements AutoCloseable {
                 FetchRequest.CONSUMER_REPLICA_ID,
                 /* replicaEpoch= */ -1,
                 waitMillis,
-                MIN_FETCH_BYTES,
+                /* minBytes= */ 1,
                 wanted)
             .isolationLevel(IsolationLevel.READ_COMMITTED)
             .setMaxBytes(fetchBytes);
-    Fetch fetch = new Fetch(layout, leader, clock.nanos(), clock.wallMillis(), asked);
+    Fetch fetch = new Fetch(layout, leader, clock.nanos(), clock.wallMillis(), caughtUp, asked);
     line.inFlight = true;
+    line.sentNanos = fetch.nanos();
+    line.waitEndNanos = fetch.nanos() + Duration.ofMillis(waitMillis).toNanos();
     link.brokers().send(leader, request, waitMillis, response -> onAnswer(line, fetch, response));
-    return true;
   }
 
   /**
@@ -291,15 +353,10 @@ final class Fetcher implements AutoCloseable {
     return held <= room;
   }
 
-  private int waitMillis() {
-    long left = Duration.ofNanos(aimNanos - clock.nanos()).toMillis();
-    return left > 0 ? (int) Math.min(left, MAX_WAIT_MILLIS) : MAX_WAIT_MILLIS;
-  }
-
   private void onAnswer(Line line, Fetch fetch, ClientResponse response) {
     line.inFlight = false;
     if (response.versionMismatch() != null) {
-      failure = new UnreadableLog("Kafka 3.1 or later is needed");
+      partitions.fail(new UnreadableLog("Kafka 3.1 or later is needed"));
     } else if (response.responseBody() instanceof FetchResponse fetched
         && fetched.error() == Errors.NONE) {
       long bytes = 0;
@@ -309,7 +366,11 @@ final class Fetcher implements AutoCloseable {
           take(line, fetch, data);
         }
       }
-      resize(line, bytes, clock.nanos() - fetch.nanos());
+      arrived = true;
+      line.lastRecordNanos = bytes > 0 ? clock.nanos() : line.lastRecordNanos;
+      if (!fetch.waits()) {
+        resize(line, bytes, clock.nanos() - fetch.nanos());
+      }
     } else {
       String trouble = link.brokers().trouble(fetch.leader());
       fetch.partitions().values().forEach(asked -> partitions.trouble(asked.partition(), trouble));
@@ -331,11 +392,11 @@ final class Fetcher implements AutoCloseable {
           synchronized (partitions) {
             var _ = makeRoom(0);
           }
-          line.nextNanos = clock.nanos() + ERROR_PAUSE_NANOS;
+          line.pausedUntilNanos = clock.nanos() + ERROR_PAUSE_NANOS;
         }
       }
     } catch (UnreadableLog e) {
-      failure = e.inPartition(data.partitionIndex());
+      partitions.fail(e.inPartition(data.partitionIndex()));
     }
   }
 
@@ -350,6 +411,6 @@ final class Fetcher implements AutoCloseable {
 
   private void retryLater(Line line) {
     link.refresh();
-    line.nextNanos = clock.nanos() + ERROR_PAUSE_NANOS;
+    line.pausedUntilNanos = clock.nanos() + ERROR_PAUSE_NANOS;
   }
 }

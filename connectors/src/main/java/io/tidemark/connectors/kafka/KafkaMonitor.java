@@ -4,7 +4,6 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import io.tidemark.runtime.Clock;
-import io.tidemark.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -31,9 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 final class KafkaMonitor implements SourceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaMonitor.class);
-  private static final Duration PAUSE = Duration.ofMillis(200);
-  private static final Duration WAIT = Duration.ofMillis(2);
-  private static final Duration WAIT_IN_OUTAGE = Duration.ofMillis(20);
+  private static final long PAUSE_NANOS = Duration.ofMillis(200).toNanos();
 
   /** A broker that is silent for this long counts as unreachable, before its request times out. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
@@ -68,26 +65,26 @@ final class KafkaMonitor implements SourceMonitor {
 
   private final TopicLink link;
   private final long startAt;
-  private final Loop loop;
+  private final LinkThread thread;
   private final Clock clock;
   private @Nullable Round round;
+  private long nextRoundNanos;
   private long secondOpinionNanos;
 
   private volatile Finding latest = new Unreachable("no answer from the brokers yet");
-  private volatile boolean closed;
 
-  private KafkaMonitor(TopicLink link, long startAt, Loop loop, Clock clock) {
+  private KafkaMonitor(TopicLink link, long startAt, Clock clock) {
     this.clock = clock;
     this.link = link;
     this.startAt = startAt;
-    this.loop = loop;
+    thread = new LinkThread(link);
+    nextRoundNanos = clock.nanos();
     secondOpinionNanos = clock.nanos();
   }
 
   static KafkaMonitor start(TopicLink link, long startAt, SourceType.Surroundings surroundings) {
-    KafkaMonitor monitor =
-        new KafkaMonitor(link, startAt, surroundings.monitorLoop(), surroundings.clock());
-    monitor.loop.execute(monitor::step);
+    KafkaMonitor monitor = new KafkaMonitor(link, startAt, surroundings.clock());
+    monitor.thread.start("kafka-monitor", surroundings, monitor::step);
     return monitor;
   }
 
@@ -98,28 +95,22 @@ final class KafkaMonitor implements SourceMonitor {
 
   @Override
   public void close() {
-    closed = true;
+    thread.stop();
   }
 
   private void step() {
-    if (closed) {
-      link.close();
-      return;
-    }
     if (clock.nanos() - secondOpinionNanos > SECOND_OPINION_NANOS) {
       secondOpinionNanos = clock.nanos();
       link.refreshElsewhere();
     }
-    link.poll();
     Layout layout = link.layout();
     if (layout == null) {
       String problem = link.problem();
       publish(problem == null ? latest : new Unreachable(problem));
-    } else if (advance(layout)) {
-      loop.schedule(PAUSE, this::step);
-      return;
+    } else if (clock.nanos() - nextRoundNanos >= 0 && advance(layout)) {
+      nextRoundNanos = clock.nanos() + PAUSE_NANOS;
     }
-    loop.schedule(latest instanceof Found ? WAIT : WAIT_IN_OUTAGE, this::step);
+    link.poll(Math.max(nextRoundNanos - clock.nanos(), TopicLink.RETRY_NANOS));
   }
 
   /** Returns whether the round is over. One about leaders that have since changed starts again. */

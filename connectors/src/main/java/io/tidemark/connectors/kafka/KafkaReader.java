@@ -1,16 +1,18 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.function.Supplier;
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.SourceType;
 import io.tidemark.runtime.Clock;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
-/** Reads some partitions of a topic. All its work, sockets included, happens inside a poll. */
+/**
+ * Reads some partitions of a topic. A thread of its own fetches batches, and the lanes that poll
+ * take turns to cut slices from them. Only the cutting is serial within a partition, so one
+ * partition can keep many lanes busy.
+ */
 final class KafkaReader implements SourceReader {
   /** A poll ends once it has unpacked this much, however few events that is. */
   private static final int BYTES_PER_POLL = 1 << 20;
@@ -18,16 +20,27 @@ final class KafkaReader implements SourceReader {
   private final String topic;
   private final Partitions partitions;
   private final Fetcher fetcher;
-  private final Supplier<Slicer> slicers;
-  private Slicer slicer;
-  private Optional<String> failure = Optional.empty();
+  private final LinkThread thread;
+  private final ReadBudget budget;
+  private final Supplier<RecordDecoder> decoders;
 
-  KafkaReader(TopicLink link, Supplier<RecordDecoder> decoders, ReadBudget budget, Clock clock) {
+  /** By lane, so that a slicer's arrays stay in one core's cache. */
+  private final Map<Thread, Slicer> slicers = new ConcurrentHashMap<>();
+
+  KafkaReader(
+      TopicLink link,
+      Supplier<RecordDecoder> decoders,
+      ReadBudget budget,
+      SourceType.Surroundings surroundings) {
+    this.decoders = decoders;
+    this.budget = budget;
+    Clock clock = surroundings.clock();
     topic = link.topic();
-    partitions = new Partitions(budget, clock);
+    partitions = new Partitions(budget, clock, link.brokers()::wakeUp);
     fetcher = new Fetcher(link, partitions, budget, clock);
-    slicers = () -> new Slicer(budget, decoders.get());
-    slicer = slicers.get();
+    thread = new LinkThread(link);
+    budget.countReaders(1);
+    thread.start("kafka-fetch", surroundings, fetcher::step);
   }
 
   @Override
@@ -51,35 +64,36 @@ final class KafkaReader implements SourceReader {
   }
 
   @Override
+  public boolean onArrival(Runnable listener) {
+    partitions.onArrival(listener);
+    return true;
+  }
+
+  @Override
   public void aimAt(long nanos) {
     fetcher.aimAt(nanos);
   }
 
   @Override
   public int poll(int maxEvents, long horizonMillis, Sink sink) {
-    if (failure.isPresent()) {
+    if (!partitions.review(horizonMillis)) {
       return 0;
     }
-    partitions.review(horizonMillis);
+    Slicer slicer =
+        slicers.computeIfAbsent(Thread.currentThread(), _ -> new Slicer(budget, decoders.get()));
     try {
-      fetcher.poll();
-    } catch (UnreadableLog e) {
-      fail(e);
-      return 0;
-    }
-    try {
-      int count = decode(maxEvents, sink);
+      int count = decode(slicer, maxEvents, sink);
       slicer.decoder().flush(sink::events);
       return count;
     } finally {
       if (slicer.release() > 2 * BYTES_PER_POLL) {
         // The decoder's columns have grown to the size of that record.
-        slicer = slicers.get();
+        slicers.remove(Thread.currentThread());
       }
     }
   }
 
-  private int decode(int maxEvents, Sink sink) {
+  private int decode(Slicer slicer, int maxEvents, Sink sink) {
     int count = 0;
     for (int bytes = 0; count < maxEvents && bytes < BYTES_PER_POLL; bytes += slicer.bytes) {
       Slicer.Order order = partitions.checkOut();
@@ -91,7 +105,7 @@ final class KafkaReader implements SourceReader {
         partitions.checkIn(order, slicer);
         slicer.decode(order.partition().index, sink);
       } catch (UnreadableLog e) {
-        fail(e.inPartition(order.partition().index));
+        partitions.fail(e.inPartition(order.partition().index));
         break;
       }
       count += slicer.count;
@@ -127,7 +141,9 @@ final class KafkaReader implements SourceReader {
 
   @Override
   public Optional<String> failure() {
-    return failure;
+    return partitions
+        .failure()
+        .map(cause -> "cannot read topic \"" + topic + "\": " + cause.getMessage());
   }
 
   @Override
@@ -138,10 +154,7 @@ final class KafkaReader implements SourceReader {
   @Override
   public void close() {
     partitions.clear();
-    fetcher.close();
-  }
-
-  private void fail(UnreadableLog cause) {
-    failure = Optional.of("cannot read topic \"" + topic + "\": " + cause.getMessage());
+    thread.stop();
+    budget.countReaders(-1);
   }
 }

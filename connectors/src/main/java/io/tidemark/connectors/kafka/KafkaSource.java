@@ -65,8 +65,8 @@ public record KafkaSource(
     return new KafkaReader(
         new TopicLink(this, surroundings),
         () -> format.decoder(wanted, surroundings.clock()),
- ReadBudget.OF_PROCESS,
-        surroundings.clock());
+        ReadBudget.OF_PROCESS,
+        surroundings);
   }
 
   private static long startAt(SourceOptions options) {

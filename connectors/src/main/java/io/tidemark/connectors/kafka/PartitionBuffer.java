@@ -67,6 +67,9 @@ final class PartitionBuffer {
   /** Whether too few records had been fetched after that one to judge its time. */
   private boolean undecided;
 
+  /** The fetch offset at the last vote. Batches that came since may change its outcome. */
+  private long judgedUpTo;
+
   private long position;
   private long fetchOffset;
   private long stableEnd = NO_ANSWER;
@@ -106,6 +109,10 @@ final class PartitionBuffer {
   /** Returns whether the last answer reached the log's end, so that a fetch may as well wait. */
   boolean isCaughtUp() {
     return stableEnd != NO_ANSWER && fetchOffset >= stableEnd;
+  }
+
+  boolean hasAnswered() {
+    return stableEnd != NO_ANSWER;
   }
 
   /** Returns the last wall time at which the log held nothing unfetched, or 0. */
@@ -186,8 +193,9 @@ final class PartitionBuffer {
   void pass(Slicer.Order order, Slicer slice) {
     resting = slice.resting;
     deliveredEpoch = order.batch().partitionLeaderEpoch();
-    blockedMillis = slice.end == Slicer.End.HORIZON ? slice.nextMillis : NOT_BLOCKED;
-    undecided &= slice.end == Slicer.End.HORIZON;
+    boolean blocked = slice.end == Slicer.End.HORIZON && judgedUpTo == fetchOffset;
+    blockedMillis = blocked ? slice.nextMillis : NOT_BLOCKED;
+    undecided &= blocked;
     waiting = slice.end == Slicer.End.WAIT;
     if (slice.count > 0) {
       position = slice.lastOffset + 1;
@@ -261,6 +269,7 @@ final class PartitionBuffer {
               .toArray();
       long[] next = Arrays.copyOf(later, Math.min(MOST_VOTES, later.length + firsts.length));
       System.arraycopy(firsts, 0, next, later.length, next.length - later.length);
+      judgedUpTo = fetchOffset;
       undecided = next.length < LEAST_VOTES && !isCaughtUp();
       return Math.min(ownMillis, Math.min(vote(next), vote(firsts)));
     }

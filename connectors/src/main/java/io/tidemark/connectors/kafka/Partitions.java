@@ -22,22 +22,66 @@ final class Partitions {
   /** A trouble that lasts this long is an obstacle, and its partition holds no other back. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final long RETRY_NANOS = Duration.ofMillis(5).toNanos();
-
   private final ReadBudget budget;
   private final Clock clock;
+  private final Runnable wakeFetcher;
   private final Map<Integer, PartitionBuffer> byIndex = new TreeMap<>();
   private final Deque<PartitionBuffer> ready = new ArrayDeque<>();
   private long horizonMillis = SourceReader.UNLIMITED;
   private boolean anyWaiting;
-  private long retryNanos;
+  private int busy;
+  private @Nullable UnreadableLog failure;
+
+  /** Whether the fetcher has left a partition out for lack of room. */
+  private boolean fetcherWaits;
+
+  /** Whether a lane found nothing to do while another had a partition. */
+  private boolean laneWaits;
+
+  /** Whether seeks are under way. Their marks may still be missing, so nothing may be fetched. */
+  private boolean seeking;
+
+  private volatile Runnable wakeLanes = () -> {};
 
   /** Why records wait for the decoder, if it has said so. */
   private @Nullable String decoderObstacle;
 
-  Partitions(ReadBudget budget, Clock clock) {
+  Partitions(ReadBudget budget, Clock clock, Runnable wakeFetcher) {
+    this.wakeFetcher = wakeFetcher;
     this.budget = budget;
     this.clock = clock;
+  }
+
+  void onArrival(Runnable listener) {
+    wakeLanes = listener;
+  }
+
+  /** Tells the lanes if there is something for them. */
+  void announce() {
+    boolean any;
+    synchronized (this) {
+      any = !ready.isEmpty();
+    }
+    if (any) {
+      wakeLanes.run();
+    }
+  }
+
+  synchronized void fail(UnreadableLog cause) {
+    failure = failure == null ? cause : failure;
+  }
+
+  synchronized Optional<UnreadableLog> failure() {
+    return Optional.ofNullable(failure);
+  }
+
+  synchronized boolean mayFetch() {
+    return !seeking && failure == null;
+  }
+
+  /** Has the fetcher woken when there may be room again. */
+  synchronized void awaitRoom() {
+    fetcherWaits = true;
   }
 
   /** The caller holds the lock while it uses them. */
@@ -63,6 +107,7 @@ final class Partitions {
     buffer.limit = byIndex.containsKey(index) ? get(index).limit : SourceReader.UNLIMITED;
     remove(index);
     byIndex.put(index, buffer);
+    seeking = true;
   }
 
   synchronized void remove(int index) {
@@ -81,8 +126,12 @@ final class Partitions {
 
   synchronized void limit(int index, long endOffset) {
     PartitionBuffer partition = get(index);
+    boolean raised = endOffset > partition.limit;
     partition.limit = endOffset;
     offer(partition);
+    if (raised && partition.isStarved(horizonMillis) && !partition.isCaughtUp()) {
+      offerRoom();
+    }
   }
 
   /** Queues the partition if it has something to deliver. */
@@ -93,41 +142,85 @@ final class Partitions {
     }
   }
 
-  /** Queues the partitions that a new horizon, or the time since their last try, has set free. */
-  synchronized void review(long newHorizonMillis) {
-    boolean retries = anyWaiting && clock.nanos() - retryNanos >= 0;
-    if (retries || newHorizonMillis != horizonMillis) {
+  /** Begins a poll, and returns whether any partition has something to deliver. */
+  synchronized boolean review(long newHorizonMillis) {
+    if (seeking) {
+      seeking = false;
+      wakeFetcher.run();
+    }
+    if (newHorizonMillis != horizonMillis) {
       horizonMillis = newHorizonMillis;
-      anyWaiting = false;
-      for (PartitionBuffer partition : all()) {
-        partition.waiting = false;
-        offer(partition);
-      }
+      all().forEach(this::offer);
+      offerRoom();
+    }
+    laneWaits |= ready.isEmpty() && busy > 0;
+    return !ready.isEmpty();
+  }
+
+  synchronized boolean isAnyWaiting() {
+    return anyWaiting;
+  }
+
+  /** Gives the partitions that wait for the decoder or for memory another try. */
+  synchronized void retry() {
+    anyWaiting = false;
+    for (PartitionBuffer partition : all()) {
+      partition.waiting = false;
+      offer(partition);
     }
   }
 
   /** Returns the next slice to cut, whose partition is the caller's until {@link #checkIn}. */
   synchronized Slicer.@Nullable Order checkOut() {
-    for (PartitionBuffer next = ready.poll(); next != null; next = ready.poll()) {
+    while (failure == null && !ready.isEmpty()) {
+      PartitionBuffer next = ready.remove();
       next.queued = false;
       Slicer.Order order = next.isReady(horizonMillis) ? next.nextOrder(horizonMillis) : null;
       if (order != null) {
         next.busy = true;
+        busy++;
         return order;
       }
     }
+    laneWaits |= busy > 0;
     return null;
   }
 
+  /** Moves the order's partition past the slice, and lets other lanes have it. */
+  void checkIn(Slicer.Order order, Slicer slice) {
+    boolean wakes;
+    synchronized (this) {
+      busy--;
+      requeue(order, slice);
+      wakes = laneWaits && !ready.isEmpty();
+      laneWaits &= !wakes && busy > 0;
+    }
+    if (wakes) {
+      wakeLanes.run();
+    }
+  }
+
+  private void offerRoom() {
+    if (fetcherWaits) {
+      fetcherWaits = false;
+      wakeFetcher.run();
+    }
+  }
+
   /** Partitions take turns by the batch, so that few batches are half read at a time. */
-  synchronized void checkIn(Slicer.Order order, Slicer slice) {
+  private void requeue(Slicer.Order order, Slicer slice) {
     PartitionBuffer partition = order.partition();
     partition.busy = false;
+    long heldBytes = partition.heldBytes();
     partition.pass(order, slice);
-    partition.stuck = partition.waiting && (partition.stuck || slice.decoder().obstacle().isPresent());
+    if (partition.heldBytes() < heldBytes || partition.isHeldBack(horizonMillis)) {
+      offerRoom();
+    }
+    partition.stuck =
+        partition.waiting && (partition.stuck || slice.decoder().obstacle().isPresent());
     if (partition.waiting && !anyWaiting) {
       anyWaiting = true;
-      retryNanos = clock.nanos() + RETRY_NANOS;
+      wakeFetcher.run();
     }
     if (partition.stuck) {
       decoderObstacle = slice.decoder().obstacle().orElse(decoderObstacle);

@@ -1,12 +1,8 @@
 package io.tidemark.connectors.kafka;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.Arrays;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /** Walks, in place, the records in a piece of a decompressed batch. */
 final class RecordCursor {

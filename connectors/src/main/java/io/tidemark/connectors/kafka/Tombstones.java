@@ -26,7 +26,7 @@ final class Tombstones {
 
   private final TopicLink link;
   private final Clock clock;
-  private long neededSinceMillis = SourceReader.UNLIMITED;
+  private volatile long neededSinceMillis = SourceReader.UNLIMITED;
   private long retentionMillis;
   private boolean hidden;
   private long outdatedNanos;

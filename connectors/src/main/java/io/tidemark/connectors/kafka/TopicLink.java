@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class TopicLink implements AutoCloseable {
   static final String OUTDATED = "a broker names older leaders than before";
 
+  /** How soon to look again at a connection that is not ready. */
+  static final long RETRY_NANOS = Duration.ofMillis(20).toNanos();
+
   private static final long REFRESH_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
 
   /**
@@ -120,11 +123,12 @@ final class TopicLink implements AutoCloseable {
     return refreshWanted || asking;
   }
 
-  void poll() {
+  /** Waits up to this long for something to happen. */
+  void poll(long nanos) {
     if (refreshWanted && !asking && clock.nanos() - nextRefreshNanos >= 0) {
       ask();
     }
-    brokers.poll();
+    brokers.poll(refreshWanted && !asking ? Math.min(nanos, RETRY_NANOS) : nanos);
   }
 
   @Override
@@ -169,7 +173,11 @@ final class TopicLink implements AutoCloseable {
       return brokers.trouble(contact);
     }
     MetadataResponse.TopicMetadata topic = metadata.topicMetadata().iterator().next();
-    contacts = Stream.concat(source.seeds().stream(), metadata.brokers().stream()).toList();
+    // Under other ids they get connections of their own, on which no fetch waits.
+    Stream<Node> named =
+        metadata.brokers().stream()
+            .map(node -> new Node(Integer.MIN_VALUE / 2 + node.id(), node.host(), node.port()));
+    contacts = Stream.concat(source.seeds().stream(), named).toList();
     if (topic.error() == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
       return "topic \"" + topic() + "\" does not exist";
     } else if (topic.error() != Errors.NONE) {

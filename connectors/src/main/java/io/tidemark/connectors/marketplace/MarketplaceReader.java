@@ -12,10 +12,12 @@ import io.tidemark.types.Vector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Generates the events that are due by the wall clock, straight into vectors. */
 final class MarketplaceReader implements SourceReader {
@@ -24,26 +26,30 @@ final class MarketplaceReader implements SourceReader {
     long limit = UNLIMITED;
   }
 
+  /** Offsets that one poll has taken. */
+  private record Claim(int partition, long from, long to) {}
+
   private final MarketplaceSource source;
   private final Clock clock;
   private final int[] wanted;
   private final byte[][][] words;
-  private final Vector[] vectors;
   private final NavigableMap<Integer, Progress> partitions = new TreeMap<>();
-  private final List<Event> events = new ArrayList<>();
+  private final Map<Thread, Rows> rowsByLane = new ConcurrentHashMap<>();
   private int lastPartition = -1;
-  private Optional<String> failure = Optional.empty();
+  private volatile Optional<String> failure = Optional.empty();
+
+  /** One lane's scratch memory. */
+  private record Rows(List<Event> events, Vector[] vectors) {}
 
   MarketplaceReader(MarketplaceSource source, BitSet columns, Clock clock) {
     this.source = source;
     this.clock = clock;
     wanted = columns.stream().toArray();
     words = source.fields().stream().map(Field::words).toArray(byte[][][]::new);
-    vectors = Batch.vectorsOf(source.types());
   }
 
   @Override
-  public void seek(String identity, int partition, long offset) {
+  public synchronized void seek(String identity, int partition, long offset) {
     if (!identity.equals(source.identity())) {
       failure = Optional.of("the offsets belong to another generator, " + identity);
     }
@@ -51,23 +57,50 @@ final class MarketplaceReader implements SourceReader {
   }
 
   @Override
-  public void unassign(int partition) {
+  public synchronized void unassign(int partition) {
     partitions.remove(partition);
   }
 
   @Override
-  public void limit(int partition, long endOffset) {
+  public synchronized void limit(int partition, long endOffset) {
     progress(partition).limit = endOffset;
   }
 
   @Override
   public int poll(int maxEvents, long horizonMillis, Sink sink) {
-    if (failure.isPresent() || partitions.isEmpty()) {
-      return 0;
-    }
-    long untilMillis = Math.min(horizonMillis, clock.wallMillis());
-    int share = Math.ceilDiv(maxEvents, partitions.size());
+    Rows rows =
+        rowsByLane.computeIfAbsent(
+            Thread.currentThread(),
+            _ -> new Rows(new ArrayList<>(), Batch.vectorsOf(source.types())));
     int count = 0;
+    for (Claim claim : claim(maxEvents, Math.min(horizonMillis, clock.wallMillis()))) {
+      for (long offset = claim.from; offset < claim.to; offset++) {
+        if (count == rows.events.size()) {
+          rows.events.add(new Event());
+        }
+        Event event = rows.events.get(count++);
+        source.marketplace().generate(source.stream(), claim.partition, offset, event);
+      }
+    }
+    if (count > 0) {
+      for (Vector vector : rows.vectors) {
+        vector.reset(count);
+      }
+      for (int column : wanted) {
+        fill(rows, column, count);
+      }
+      sink.events(new Batch(rows.vectors, count));
+    }
+    return count;
+  }
+
+  private synchronized List<Claim> claim(int maxEvents, long untilMillis) {
+    if (failure.isPresent() || partitions.isEmpty()) {
+      return List.of();
+    }
+    int share = Math.ceilDiv(maxEvents, partitions.size());
+    List<Claim> claims = new ArrayList<>();
+    long count = 0;
     for (int turn = 0; turn < partitions.size() && count < maxEvents; turn++) {
       int partition =
           Objects.requireNonNullElse(partitions.higherKey(lastPartition), partitions.firstKey());
@@ -75,33 +108,22 @@ final class MarketplaceReader implements SourceReader {
       Progress progress = progress(partition);
       long available = Math.min(progress.limit, source.endOffset(partition, untilMillis));
       long end = Math.min(available, progress.position + share);
-      while (progress.position < end) {
-        if (count == events.size()) {
-          events.add(new Event());
-        }
-        Event event = events.get(count++);
-        source.marketplace().generate(source.stream(), partition, progress.position++, event);
+      if (progress.position < end) {
+        claims.add(new Claim(partition, progress.position, end));
+        count += end - progress.position;
+        progress.position = end;
       }
     }
-    if (count > 0) {
-      for (Vector vector : vectors) {
-        vector.reset(count);
-      }
-      for (int column : wanted) {
-        fill(column, count);
-      }
-      sink.events(new Batch(vectors, count));
-    }
-    return count;
+    return claims;
   }
 
   @Override
-  public long position(int partition) {
+  public synchronized long position(int partition) {
     return progress(partition).position;
   }
 
   @Override
-  public Backlog backlog() {
+  public synchronized Backlog backlog() {
     long nowMillis = clock.wallMillis();
     Schedule schedule = source.marketplace().schedule();
     long waiting = 0;
@@ -130,11 +152,11 @@ final class MarketplaceReader implements SourceReader {
     return requireNonNull(partitions.get(partition), "the partition is not assigned");
   }
 
-  private void fill(int column, int count) {
+  private void fill(Rows rows, int column, int count) {
     Field field = source.fields().get(column);
-    Vector vector = vectors[column];
+    Vector vector = rows.vectors[column];
     for (int row = 0; row < count; row++) {
-      long value = events.get(row).get(field);
+      long value = rows.events.get(row).get(field);
       switch (field.form()) {
         case NUMBER, LARGE_NUMBER -> ((LongVector) vector).values[row] = value;
         case MILLIS -> ((LongVector) vector).values[row] = value * 1000;

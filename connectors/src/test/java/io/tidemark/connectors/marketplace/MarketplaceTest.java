@@ -1,6 +1,5 @@
 package io.tidemark.connectors.marketplace;
 
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class MarketplaceTest {
@@ -28,7 +28,8 @@ class MarketplaceTest {
       assertThat(
               IntStream.range(0, 4)
                   .boxed()
-                  .flatMapToLong(p -> LongStream.range(0, hot.offsetAfter(p, count)).map(at -> hot.sequence(p, at)))
+                  .flatMapToLong(p ->
+                      LongStream.range(0, hot.offsetAfter(p, count)).map(at -> hot.sequence(p, at)))
                   .sorted()
                   .toArray())
           .isEqualTo(LongStream.range(0, count).toArray());

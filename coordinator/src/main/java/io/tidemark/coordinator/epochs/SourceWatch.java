@@ -101,10 +101,13 @@ public final class SourceWatch implements AutoCloseable {
     return obstacles.get(source);
   }
 
-  /** Returns whether the source, or one of its readers, has had time to get an answer and has none. */
+  /**
+   * Returns whether the source, or one of its readers, has had time to get an answer and has none.
+   */
   boolean isUnreachable(RelationId source) {
     Watched entry = watched.get(source);
-    return clock.nanos() - obstructedNanos.getOrDefault(source, clock.nanos()) > FIRST_ANSWER.toNanos()
+    return clock.nanos() - obstructedNanos.getOrDefault(source, clock.nanos())
+            > FIRST_ANSWER.toNanos()
         || (entry != null
             && found(source) == null
             && clock.nanos() - entry.sinceNanos > FIRST_ANSWER.toNanos());

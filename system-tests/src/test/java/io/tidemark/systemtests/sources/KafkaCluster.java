@@ -1,12 +1,10 @@
 package io.tidemark.systemtests.sources;
 
-import java.util.concurrent.locks.LockSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.systemtests.recovery.Rows;
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -14,6 +12,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -28,11 +27,11 @@ final class KafkaCluster implements AutoCloseable {
   final LocalCluster cluster;
   private Connection sql;
 
-  KafkaCluster(KafkaBroker kafka, Path dir, LocalCluster.Options options) throws SQLException {
+  KafkaCluster(KafkaBroker kafka, LocalCluster cluster) throws SQLException {
     this.kafka = kafka;
     admin = kafka.admin();
     producer = producer(Map.of());
-    cluster = LocalCluster.start(dir, options);
+    this.cluster = cluster;
     sql = cluster.connect(0);
   }
 

@@ -51,7 +51,8 @@ class KafkaLimitsTest {
         Map.of(
             "listeners", listeners + "127.0.0.1:" + (port + 2),
             "advertised.listeners", listeners + slowLink.address(),
-            "listener.security.protocol.map", "PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SLOW:PLAINTEXT",
+            "listener.security.protocol.map",
+                "PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SLOW:PLAINTEXT",
             "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
             "allow.everyone.if.no.acl.found", "true",
             "log.index.size.max.bytes", "65536");
@@ -59,8 +60,9 @@ class KafkaLimitsTest {
         new KafkaCluster(
             KafkaBroker.start(
                 new KafkaBroker.Options(dir.resolve("kafka"), port, port + 1, 512, null, settings)),
-            dir.resolve("cluster"),
-            new LocalCluster.Options(3, 0, System.getProperty("memory", "1g"), 16, "", ""));
+            LocalCluster.start(
+                dir.resolve("cluster"),
+                new LocalCluster.Options(3, 0, System.getProperty("memory", "1g"), 16, "", "")));
   }
 
   @AfterEach
@@ -91,7 +93,9 @@ class KafkaLimitsTest {
   void aThousandPartitionsAreRead() throws Exception {
     site.kafka.createTopic("wide", 1000);
     String event = event("x".repeat(1000));
-    try (var producer = site.producer(Map.of("compression.type", "zstd", "batch.size", 1_000_000, "linger.ms", 5000))) {
+    try (var producer =
+        site.producer(
+            Map.of("compression.type", "zstd", "batch.size", 1_000_000, "linger.ms", 5000))) {
       for (int partition = 0; partition < 1000; partition++) {
         send(producer, "wide", partition, event, 800);
         if (partition % 20 == 0) {
@@ -142,7 +146,10 @@ class KafkaLimitsTest {
     site.run("CREATE MATERIALIZED VIEW only_healthy AS SELECT count(*) AS n FROM healthy");
     site.run("ALTER SOURCE denied PAUSE");
     AclBinding denial = right(AclOperation.READ, AclPermissionType.DENY);
-    site.admin.createAcls(List.of(right(AclOperation.ALL, AclPermissionType.ALLOW), denial)).all().get();
+    site.admin
+        .createAcls(List.of(right(AclOperation.ALL, AclPermissionType.ALLOW), denial))
+        .all()
+        .get();
     Thread.sleep(1000);
     site.producer.send(new ProducerRecord<>("denied", event(""))).get();
     site.run("ALTER SOURCE denied RESUME");
@@ -184,7 +191,11 @@ class KafkaLimitsTest {
   }
 
   private static void send(
-      KafkaProducer<String, String> producer, String topic, int partition, String event, int times) {
+      KafkaProducer<String, String> producer,
+      String topic,
+      int partition,
+      String event,
+      int times) {
     for (int i = 0; i < times; i++) {
       var _ = producer.send(new ProducerRecord<>(topic, partition, null, event));
     }

@@ -1,7 +1,5 @@
 package io.tidemark.systemtests.sources;
 
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
-import java.util.Optional;
 import static io.tidemark.systemtests.sources.KafkaCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +13,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -40,20 +40,34 @@ class KafkaLogTest {
     // The second broker knows the controller only by a listener that lies behind the link.
     controllerLink = new TcpProxy(port + 2);
     String protocols = "PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,FAR:PLAINTEXT";
-    String listeners = "PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d,FAR://".formatted(port, port + 1);
+    String listeners =
+        "PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d,FAR://".formatted(port, port + 1);
     Map<String, String> settings =
         Map.of(
-            "listeners", listeners + "127.0.0.1:" + (port + 2),
-            "advertised.listeners", listeners + controllerLink.address(),
-            "listener.security.protocol.map", protocols,
-            "controller.listener.names", "CONTROLLER,FAR");
+            "listeners",
+            listeners + "127.0.0.1:" + (port + 2),
+            "advertised.listeners",
+            listeners + controllerLink.address(),
+            "listener.security.protocol.map",
+            protocols,
+            "controller.listener.names",
+            "CONTROLLER,FAR");
     var first =
         KafkaBroker.start(
             new KafkaBroker.Options(dir.resolve("1"), port, port + 1, 512, null, settings));
     second =
         first.startSecond(
-            dir.resolve("2"), Map.of("controller.quorum.voters", "1@" + controllerLink.address(), "controller.listener.names", "FAR", "listener.security.protocol.map", protocols));
-    site = new KafkaCluster(first, dir.resolve("cluster"), LocalCluster.Options.SMALL);
+            dir.resolve("2"),
+            Map.of(
+                "controller.quorum.voters",
+                "1@" + controllerLink.address(),
+                "controller.listener.names",
+                "FAR",
+                "listener.security.protocol.map",
+                protocols));
+    site =
+        new KafkaCluster(
+            first, LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL));
     await(() -> site.admin.describeCluster().nodes().get().size(), 2);
   }
 
@@ -160,11 +174,13 @@ class KafkaLogTest {
       producer.send(new ProducerRecord<>("deposed", "{\"n\": 10}")).get();
       Thread.sleep(2100);
       site.run("SET max_staleness = '2s'");
-      String answer;
-      do {
-        answer = site.query("SELECT n FROM deposed_total");
-        assertThat(answer).isIn("11", "error 57P03");
-      } while (!answer.equals("11"));
+      await(
+          () -> {
+            String answer = site.query("SELECT n FROM deposed_total");
+            assertThat(answer).isIn("11", "error 57P03");
+            return answer;
+          },
+          "11");
     } finally {
       site.run("RESET max_staleness");
       controllerLink.cut(false);
@@ -247,7 +263,10 @@ class KafkaLogTest {
 
   private static void move(String topic, int broker) throws Exception {
     var replicas = Optional.of(new NewPartitionReassignment(List.of(broker)));
-    site.admin.alterPartitionReassignments(Map.of(new TopicPartition(topic, 0), replicas)).all().get();
+    site.admin
+        .alterPartitionReassignments(Map.of(new TopicPartition(topic, 0), replicas))
+        .all()
+        .get();
     await(() -> leaderOf(topic), broker);
   }
 

@@ -68,15 +68,12 @@ public final class EpochPipeline {
     ledShards = IntStream.range(0, placement.shards().size()).filter(this::leads).toArray();
     heat = new ShardHeat(ledShards);
     int lanes = context.lanes().size();
+    Share share = new Share(placement.members(), context.self());
     SourcePump.Listener listener = new SourceOutput();
     pumps =
         IntStream.range(0, lanes)
-            .mapToObj(lane ->
-                new SourcePump(
-                    context,
-                    new Share(placement.members(), context.self(), lane, lanes),
-                    placement.grid().tempo(),
-                    listener))
+            .mapToObj(
+                lane -> new SourcePump(context, lane, share, placement.grid().tempo(), listener))
             .toList();
     writes = new WriteSequencer(context.network(), requests);
     opened = placement.base().epoch();

@@ -55,7 +55,7 @@ public final class Rehearsal {
     loop.execute(() ->
         attempt(() -> {
           Program program = new Program(requireNonNull(plan.catalog()), 1, 1);
-          Share everything = new Share(List.of(new Placement.Member(self, 0, 1)), self, 0, 1);
+          Share everything = new Share(List.of(new Placement.Member(self, 0, 1)), self);
           intake.open(plan, program.catalog(), program.plan()::columnsRead, everything);
           step(
               program,

@@ -10,15 +10,17 @@ import io.tidemark.storage.Store;
 import io.tidemark.types.RelationId;
 import io.tidemark.worker.Lane;
 import io.tidemark.worker.WorkerContext;
+import io.tidemark.worker.sources.Intake;
 import io.tidemark.worker.sources.Share;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs stage 0 on one lane: reads events for the open epoch, in bounded steps, up to its budget.
+ * Runs stage 0 on one lane: reads events for the open epoch, in bounded steps, up to its budget. It
+ * sleeps until a reader has something.
  */
 final class SourcePump {
   private static final int BUSY_EVENTS = 2048;
@@ -37,20 +39,22 @@ final class SourcePump {
   /** The rows pass through the reader's own heap, however many members take them. */
   private static final int MOST_MEMBERS_PER_READER = 4;
 
-  private static final long BACKLOG_REFRESH_NANOS = Duration.ofMillis(20).toNanos();
-
   private final WorkerContext context;
+  private final int index;
   private final Lane lane;
   private final Share share;
   private final Tempo tempo;
   private final Listener listener;
+
+  /** Whether a step is in the lane's queue. */
+  private final AtomicBoolean awake = new AtomicBoolean();
+
   private @Nullable Epoch open;
   private long maxEpochBytes;
   private long flushedBytes;
-  private boolean stepping;
+  private boolean timerSet;
   private int events;
-  private long refreshedNanos;
-  private volatile SortedMap<RelationId, Long> oldestUnreadMillis = Collections.emptySortedMap();
+  private volatile long generation = -1;
 
   /** Gets a pump's output, on the control loop. */
   interface Listener {
@@ -60,25 +64,35 @@ final class SourcePump {
         Epoch epoch, Dataflow.Output output, List<EpochResult.Reading> readings, int events);
   }
 
-  SourcePump(WorkerContext context, Share share, Tempo tempo, Listener listener) {
+  SourcePump(WorkerContext context, int index, Share share, Tempo tempo, Listener listener) {
     this.tempo = tempo;
     this.context = context;
-    this.lane = context.lanes().get(share.lane());
+    this.lane = context.lanes().get(index);
+    this.index = index;
     this.share = share;
     this.listener = listener;
-    this.refreshedNanos = context.clock().nanos() - BACKLOG_REFRESH_NANOS;
   }
 
   /** Ends the open epoch, if there is one, and goes on with the next. */
   void turn(Epoch next) {
     // Events that wait in a broker for their fetch to fill would miss the barrier, by an epoch.
-    long lastCallNanos =
-        context.clock().nanos() + tempo.epoch().minus(tempo.idle()).minus(LAST_FETCH).toNanos();
+    long lastCallNanos = context.clock().nanos() + tempo.epoch().minus(LAST_FETCH).toNanos();
     runOnLane(() -> {
       Epoch closing = open;
-      if (closing != null) {
-        Dataflow.Output output = closing.program.forSources(share.lane()).flush();
-        List<EpochResult.Reading> readings = lane.intake().readings();
+      lane.intake()
+          .turnTo(
+              next.stamp(),
+              intake -> {
+                intake.open(
+                    next.plan, next.program.catalog(), next.program.plan()::columnsRead, share);
+                intake.aimAt(lastCallNanos);
+              });
+      if (closing == null) {
+        generation = next.stamp().generation();
+        lane.intake().onArrival(index, this::wake);
+      } else {
+        Dataflow.Output output = closing.program.forSources(index).flush();
+        List<EpochResult.Reading> readings = lane.intake().takeReadings(closing.stamp());
         int read = events;
         context
             .tenure()
@@ -88,19 +102,13 @@ final class SourcePump {
       events = 0;
       flushedBytes = 0;
       maxEpochBytes = roomInMemory() * membersPerReader(next.plan);
-      lane.intake()
-          .open(next.plan, next.program.catalog(), next.program.plan()::columnsRead, share);
-      lane.intake().aimAt(lastCallNanos);
-      if (!stepping) {
-        stepping = true;
-        runOnLane(this::step);
-      }
+      wake();
     });
   }
 
   /** Safe from any thread. */
   SortedMap<RelationId, Long> oldestUnreadMillis() {
-    return oldestUnreadMillis;
+    return lane.intake().oldestUnreadMillis(generation);
   }
 
   /** The leader's budget follows the pressure too, but only some epochs later. */
@@ -120,35 +128,54 @@ final class SourcePump {
     context.tenure().run(lane.loop(), context.tenure().contained(task));
   }
 
+  /** Safe from any thread. */
+  private void wake() {
+    if (!awake.get() && awake.compareAndSet(false, true)) {
+      runOnLane(this::step);
+    }
+  }
+
   private void step() {
-    if (!lane.intake().hasPartitions()) {
-      stepping = false;
-      oldestUnreadMillis = lane.intake().oldestUnreadMillis();
+    awake.set(false);
+    Epoch epoch = requireNonNull(open);
+    Intake intake = lane.intake().enter(epoch.stamp());
+    if (intake == null) {
       return;
     }
-    Epoch epoch = requireNonNull(open);
-    Dataflow dataflow = epoch.program.forSources(share.lane());
-    long bytes = flushedBytes + dataflow.pendingBytes();
-    int read =
-        bytes <= maxEpochBytes && events < epoch.plan.eventBudget()
-            ? lane.intake().poll(dataflow, epoch.plan.eventBudget() - events)
-            : 0;
-    events += read;
-    // Half of the room is kept for live events, which come all through the epoch.
-    read += bytes <= maxEpochBytes / 2 ? lane.intake().pollReplays(dataflow) : 0;
+    Dataflow dataflow = epoch.program.forSources(index);
+    int read = 0;
+    boolean polled;
+    try {
+      read = read(intake, epoch, dataflow);
+    } finally {
+      polled = lane.intake().leave(read);
+    }
     if (dataflow.pendingBytes() > FLUSH_BYTES) {
       flushedBytes += dataflow.pendingBytes();
       Dataflow.Output output = dataflow.flush();
       context.tenure().onControlLoop(() -> listener.produced(epoch, output));
     }
-    if (context.clock().nanos() - refreshedNanos > BACKLOG_REFRESH_NANOS) {
-      refreshedNanos = context.clock().nanos();
-      oldestUnreadMillis = lane.intake().oldestUnreadMillis();
+    if (read >= (polled ? BUSY_EVENTS : 1)) {
+      wake();
+    } else if (polled && !timerSet) {
+      timerSet = true;
+      context.tenure().runLater(lane.loop(), tempo.idle(), this::onTimer);
     }
-    if (read >= BUSY_EVENTS) {
-      runOnLane(this::step);
-    } else {
-      context.tenure().runLater(lane.loop(), tempo.idle(), context.tenure().contained(this::step));
-    }
+  }
+
+  private int read(Intake intake, Epoch epoch, Dataflow dataflow) {
+    long bytes = flushedBytes + dataflow.pendingBytes();
+    int live =
+        bytes <= maxEpochBytes && events < epoch.plan.eventBudget()
+            ? intake.poll(dataflow, epoch.plan.eventBudget() - events)
+            : 0;
+    events += live;
+    // Half of the room is kept for live events, which come all through the epoch.
+    return live + (bytes <= maxEpochBytes / 2 ? intake.pollReplays(dataflow) : 0);
+  }
+
+  private void onTimer() {
+    timerSet = false;
+    wake();
   }
 }

@@ -10,9 +10,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A position in each of a lane's partitions of one source, and the reader that moves them. */
+/**
+ * A position in each of a worker's partitions of one source, and the reader that moves them. Lanes
+ * may poll it at once, but no poll may overlap {@link #assign}, {@link #connectAs} or {@link
+ * #close}.
+ */
 final class Cursor implements AutoCloseable {
   private final Connectors connectors;
+  private final Runnable onArrival;
   private Relation.Source source;
   private final SortedMap<Integer, Long> positions = new TreeMap<>();
   private final SortedMap<Integer, Integer> marks = new TreeMap<>();
@@ -20,8 +25,10 @@ final class Cursor implements AutoCloseable {
   private BitSet columns = new BitSet();
   private long deletesSinceMillis = SourceReader.UNLIMITED;
   private @Nullable SourceReader reader;
+  private boolean announces;
 
-  Cursor(Connectors connectors, Relation.Source source) {
+  Cursor(Connectors connectors, Relation.Source source, Runnable onArrival) {
+    this.onArrival = onArrival;
     this.connectors = connectors;
     this.source = source;
   }
@@ -30,7 +37,7 @@ final class Cursor implements AutoCloseable {
    * Takes on the partitions. Those that it has already never go back, unless it {@code rewinds}
    * because what it read since the starts was rolled back.
    */
-  void assign(
+  synchronized void assign(
       String logIdentity,
       BitSet columnsRead,
       int[] partitions,
@@ -68,7 +75,7 @@ final class Cursor implements AutoCloseable {
   }
 
   /** Goes on from the same positions with other options, such as a new password. */
-  void connectAs(Relation.Source current) {
+  synchronized void connectAs(Relation.Source current) {
     if (!current.options().equals(source.options())) {
       close();
       source = current;
@@ -76,7 +83,7 @@ final class Cursor implements AutoCloseable {
   }
 
   /** Returns a copy of the positions. */
-  SortedMap<Integer, Long> positions() {
+  synchronized SortedMap<Integer, Long> positions() {
     SourceReader open = reader;
     if (open != null) {
       positions.replaceAll((partition, _) -> open.position(partition));
@@ -86,51 +93,60 @@ final class Cursor implements AutoCloseable {
   }
 
   /** Returns a copy of the marks that belong to the {@link #positions} last returned. */
-  SortedMap<Integer, Integer> marks() {
+  synchronized SortedMap<Integer, Integer> marks() {
     return new TreeMap<>(marks);
   }
 
   /** See {@link SourceReader#needsDeletesSince}. */
-  void needsDeletesSince(long wallMillis) {
+  synchronized void needsDeletesSince(long wallMillis) {
     deletesSinceMillis = wallMillis;
   }
 
   int poll(int maxEvents, long horizonMillis, SourceReader.Sink sink) {
-    if (positions.isEmpty()) {
-      return 0;
+    SourceReader open;
+    synchronized (this) {
+      if (positions.isEmpty()) {
+        return 0;
+      }
+      open = reader();
+      open.needsDeletesSince(deletesSinceMillis);
     }
-    reader().needsDeletesSince(deletesSinceMillis);
-    return reader().poll(maxEvents, horizonMillis, sink);
+    return open.poll(maxEvents, horizonMillis, sink);
   }
 
-  void aimAt(long nanos) {
+  /** Returns whether events may come without a call of the listener. */
+  synchronized boolean needsPolling() {
+    return reader != null && !announces;
+  }
+
+  synchronized void aimAt(long nanos) {
     if (reader != null) {
       reader.aimAt(nanos);
     }
   }
 
-  void limit(SortedMap<Integer, Long> ends) {
+  synchronized void limit(SortedMap<Integer, Long> ends) {
     ends.forEach((partition, end) -> reader().limit(partition, end));
   }
 
-  long oldestUnreadMillis() {
+  synchronized long oldestUnreadMillis() {
     if (positions.isEmpty()) {
       return SourceReader.UNLIMITED;
     }
     return reader == null ? SourceReader.Backlog.UNKNOWN : reader.backlog().oldestMillis();
   }
 
-  @Nullable String failure() {
+  synchronized @Nullable String failure() {
     return reader == null ? null : reader.failure().orElse(null);
   }
 
-  @Nullable String obstacle() {
+  synchronized @Nullable String obstacle() {
     return reader == null ? null : reader.obstacle().orElse(null);
   }
 
   /** Lets go of the reader and keeps the positions. The next poll opens another. */
   @Override
-  public void close() {
+  public synchronized void close() {
     if (reader != null) {
       positions();
       reader.close();
@@ -147,6 +163,7 @@ final class Cursor implements AutoCloseable {
     if (reader == null) {
       SourceReader opened = connectors.reader(source, columns);
       positions.forEach((partition, position) -> seek(opened, partition, position));
+      announces = opened.onArrival(onArrival);
       reader = opened;
     }
     return reader;

@@ -20,19 +20,28 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * All that one lane reads. It outlives generations, so that a recovery seeks its readers back
- * rather than connecting them again. It belongs to the lane's loop.
+ * All that one worker reads. It outlives generations, so that a recovery seeks its readers back
+ * rather than connecting them again. Lanes may poll it at once, and {@link SharedIntake} keeps
+ * their polls apart from the other calls.
  */
 public final class Intake {
   private static final int BATCH_EVENTS = 4096;
 
   private final Connectors connectors;
   private final Clock clock;
+  private final int lanes;
+  private final Runnable onArrival;
   private final SortedMap<RelationId, SourceIntake> sources = new TreeMap<>();
   private long generation = -1;
-  private boolean hasPartitions;
 
+  /** Makes an intake for one thread, which polls it regularly. */
   public Intake(Connectors connectors, Clock clock) {
+    this(connectors, clock, 1, () -> {});
+  }
+
+  Intake(Connectors connectors, Clock clock, int lanes, Runnable onArrival) {
+    this.lanes = lanes;
+    this.onArrival = onArrival;
     this.connectors = connectors;
     this.clock = clock;
   }
@@ -43,15 +52,14 @@ public final class Intake {
     boolean rewinds = plan.stamp().generation() != generation;
     generation = plan.stamp().generation();
     retain(plan.feeds().stream().map(EpochPlan.Feed::source).collect(Collectors.toSet()));
-    hasPartitions = false;
     for (EpochPlan.Feed feed : plan.feeds()) {
       int[] partitions = share.partitions(feed.source(), feed.starts().length);
-      hasPartitions |= partitions.length > 0;
       sources
           .computeIfAbsent(
               feed.source(),
-              id -> new SourceIntake(connectors, clock, (Relation.Source) catalog.get(id)))
-          .open(feed, catalog, columnsRead.apply(feed.source()), partitions, rewinds);
+              id ->
+                  new SourceIntake(connectors, clock, (Relation.Source) catalog.get(id), onArrival))
+          .open(feed, catalog, columnsRead.apply(feed.source()), partitions, rewinds, lanes);
     }
   }
 
@@ -101,9 +109,9 @@ public final class Intake {
     sources.values().forEach(source -> source.aimAt(nanos));
   }
 
-  /** Returns whether this lane has anything to poll in the open epoch. */
-  public boolean hasPartitions() {
-    return hasPartitions;
+  /** Returns whether there may be work that nobody announces. */
+  boolean needsPolling() {
+    return sources.values().stream().anyMatch(SourceIntake::needsPolling);
   }
 
   public SortedMap<RelationId, Long> oldestUnreadMillis() {

@@ -10,9 +10,9 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
- * Which partitions one lane reads. They are dealt out in order, in proportion to the members'
+ * Which partitions one worker reads. They are dealt out in order, in proportion to the members'
  * weights, so a partition keeps its reader when more are added. Every member works this out alike.
- * It belongs to the lane's loop.
+ * The worker's intake guards it.
  */
 public final class Share {
   /** Among more members than this, many read nothing, and the code of a new reader is cold. */
@@ -20,21 +20,13 @@ public final class Share {
 
   private final List<Member> members;
   private final NodeId self;
-  private final int lane;
-  private final int lanes;
   private final Map<Deal, int[]> deals = new HashMap<>();
 
   private record Deal(RelationId source, int partitions) {}
 
-  public Share(List<Member> members, NodeId self, int lane, int lanes) {
+  public Share(List<Member> members, NodeId self) {
     this.members = members;
     this.self = self;
-    this.lane = lane;
-    this.lanes = lanes;
-  }
-
-  public int lane() {
-    return lane;
   }
 
   public int members() {
@@ -50,8 +42,7 @@ public final class Share {
     IntStream.Builder own = IntStream.builder();
     for (int partition = 0; partition < count; partition++) {
       int member = next(dealt, source, partition);
-      if (members.get(member).node().equals(self)
-          && (dealt[member] + source.value()) % lanes == lane) {
+      if (members.get(member).node().equals(self)) {
         own.add(partition);
       }
       dealt[member]++;

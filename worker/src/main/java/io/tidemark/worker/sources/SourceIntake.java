@@ -27,8 +27,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane's reading of one source. A new view has a cursor of its own, which may not pass the live
- * one. Once the two are level, the live cursor feeds that view too.
+ * One worker's reading of one source. A new view has a cursor of its own, which may not pass the
+ * live one. Once the two are level, the live cursor feeds that view too. Lanes may poll it at once,
+ * but no poll may overlap {@link #open}.
  */
 final class SourceIntake implements AutoCloseable {
   /**
@@ -39,39 +40,55 @@ final class SourceIntake implements AutoCloseable {
   /**
    * A replay this close is met by holding the live cursor, which it could otherwise chase for ever.
    */
-  private static final long MEETING_DISTANCE = 20_000;
+  private static final long MEETING_DISTANCE = 100_000;
 
-  /** The longest that the live cursor is held in one epoch. */
+  /** The longest that the live cursor is held at a time. */
   private static final long MEETING_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final long BETWEEN_MEETINGS_NANOS = Duration.ofMillis(400).toNanos();
 
   private final Connectors connectors;
   private final Clock clock;
+  private final Runnable onArrival;
   private Relation.Source source;
   private final Cursor live;
   private final SortedMap<RelationId, Cursor> replays = new TreeMap<>();
   private final SortedSet<RelationId> joined = new TreeSet<>();
-  private final Set<RelationId> liveViews = new HashSet<>();
+
+  /** The cursors of replays that have joined, which a lane may still be polling. */
+  private final List<Cursor> retired = new ArrayList<>();
+
+  private Set<RelationId> liveViews = Set.of();
+  private int livePolls;
 
   /** How many more events each replay that runs may read in this epoch. */
-  private final Map<RelationId, Integer> allowances = new HashMap<>();
+  private final Map<RelationId, Long> allowances = new HashMap<>();
 
   private boolean reading;
   private long horizonMillis;
-  private long openedNanos;
+  private long heldNanos;
 
-  SourceIntake(Connectors connectors, Clock clock, Relation.Source source) {
+  SourceIntake(Connectors connectors, Clock clock, Relation.Source source, Runnable onArrival) {
+    this.onArrival = onArrival;
     this.connectors = connectors;
     this.clock = clock;
     this.source = source;
-    this.live = new Cursor(connectors, source);
+    live = new Cursor(connectors, source, onArrival);
+    heldNanos = clock.nanos() - BETWEEN_MEETINGS_NANOS;
   }
 
   /** Prepares for an epoch. */
-  void open(
-      EpochPlan.Feed feed, Catalog catalog, BitSet columns, int[] partitions, boolean rewinds) {
+  synchronized void open(
+      EpochPlan.Feed feed,
+      Catalog catalog,
+      BitSet columns,
+      int[] partitions,
+      boolean rewinds,
+      int lanes) {
     reading = feed.reading();
     horizonMillis = feed.horizonMillis();
-    openedNanos = clock.nanos();
+    closeRetired();
+    SortedMap<Integer, Long> before = live.positions();
     source = (Relation.Source) catalog.get(source.id());
     live.connectAs(source);
     replays.values().forEach(replay -> replay.connectAs(source));
@@ -91,57 +108,84 @@ final class SourceIntake implements AutoCloseable {
     allowances.clear();
     for (EpochPlan.Replay replay : feed.replays()) {
       if (replay.budget() > 0) {
-        allowances.put(replay.view(), replay.budget());
+        allowances.put(replay.view(), (long) lanes * replay.budget());
       }
-      if (!joined.contains(replay.view())) {
-        replays
-            .computeIfAbsent(replay.view(), _ -> new Cursor(connectors, source))
-            .assign(feed.identity(), columns, partitions, replay.starts(), new int[0], false);
+      long[] starts = replay.starts().clone();
+      if (joined.remove(replay.view())) {
+        // It joins again below, unless it is behind in a partition that has just come here.
+        SortedMap<Integer, Long> now = live.positions();
+        before.keySet().stream()
+            .filter(now::containsKey)
+            .forEach(p -> starts[p] = requireNonNull(now.get(p)));
       }
+      replays
+          .computeIfAbsent(replay.view(), _ -> new Cursor(connectors, source, onArrival))
+          .assign(feed.identity(), columns, partitions, starts, new int[0], false);
     }
-    liveViews.clear();
-    liveViews.addAll(joined);
+    Set<RelationId> views = new HashSet<>();
     // An upsert source feeds a table of its own.
-    liveViews.add(source.id());
-    catalog.views().filter(view -> !view.building()).map(Relation::id).forEach(liveViews::add);
+    views.add(source.id());
+    catalog.views().filter(view -> !view.building()).map(Relation::id).forEach(views::add);
+    liveViews = views;
     joinLevelReplays();
   }
 
   /** Reads a batch for the live views, and returns its size. */
   int pollLive(int maxEvents, Dataflow dataflow) {
-    if (!reading
-        || (!allowances.isEmpty()
-            && clock.nanos() - openedNanos < MEETING_NANOS
-            && isAnyReplayClose())) {
-      return 0;
+    Ingestion sink;
+    synchronized (this) {
+      if (!reading || isHeldForMeeting()) {
+        return 0;
+      }
+      livePolls++;
+      sink = new Ingestion(dataflow, source, liveViews::contains, true);
     }
-    int events =
-        live.poll(
-            maxEvents, horizonMillis, new Ingestion(dataflow, source, liveViews::contains, true));
+    int events = 0;
+    try {
+      events = live.poll(maxEvents, horizonMillis, sink);
+      return events;
+    } finally {
+      endLivePoll(events);
+    }
+  }
+
+  private synchronized void endLivePoll(int events) {
+    livePolls--;
     allowances.replaceAll((_, left) -> left + REPLAYED_PER_LIVE * events);
-    return events;
   }
 
   /** Reads a batch for each view that replays history, and returns the total size. */
   int pollReplays(int maxEvents, Dataflow dataflow) {
-    if (replays.isEmpty()) {
-      return 0;
-    }
     int events = 0;
-    for (Map.Entry<RelationId, Cursor> replay : replays.entrySet()) {
-      RelationId view = replay.getKey();
-      int allowance = allowances.getOrDefault(view, 0);
-      if (allowance > 0) {
-        replay.getValue().limit(live.positions());
-        Ingestion sink = new Ingestion(dataflow, source, view::equals, false);
-        int read =
-            replay.getValue().poll(Math.min(maxEvents, allowance), SourceReader.UNLIMITED, sink);
-        allowances.put(view, allowance - read);
-        events += read;
+    for (RelationId view : replayingViews()) {
+      Cursor replay;
+      long allowance;
+      synchronized (this) {
+        replay = replays.get(view);
+        allowance = allowances.getOrDefault(view, 0L);
+        if (replay == null || allowance <= 0) {
+          continue;
+        }
+        replay.limit(live.positions());
       }
+      Ingestion sink = new Ingestion(dataflow, source, view::equals, false);
+      int read = replay.poll((int) Math.min(maxEvents, allowance), SourceReader.UNLIMITED, sink);
+      synchronized (this) {
+        allowances.computeIfPresent(view, (_, left) -> left - read);
+        joinLevelReplays();
+      }
+      events += read;
     }
-    joinLevelReplays();
     return events;
+  }
+
+  /** Returns whether there may be work that no reader announces, such as the end of a meeting. */
+  synchronized boolean needsPolling() {
+    return live.needsPolling() || !replays.isEmpty();
+  }
+
+  private synchronized List<RelationId> replayingViews() {
+    return List.copyOf(replays.keySet());
   }
 
   void aimAt(long nanos) {
@@ -157,7 +201,7 @@ final class SourceIntake implements AutoCloseable {
   }
 
   /** Returns where all cursors stand. */
-  List<EpochResult.Reading> readings() {
+  synchronized List<EpochResult.Reading> readings() {
     List<EpochResult.Reading> readings = new ArrayList<>();
     readings.add(reading(null, live));
     joined.forEach(view -> readings.add(reading(view, live)));
@@ -166,7 +210,8 @@ final class SourceIntake implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    closeRetired();
     live.close();
     replays.values().forEach(Cursor::close);
   }
@@ -176,21 +221,39 @@ final class SourceIntake implements AutoCloseable {
         source.id(), view, cursor.positions(), cursor.marks(), cursor.failure(), cursor.obstacle());
   }
 
-  private boolean isAnyReplayClose() {
-    long livePosition = total(live);
-    return replays.values().stream()
-        .mapToLong(replay -> livePosition - total(replay))
-        .anyMatch(gap -> gap > 0 && gap < MEETING_DISTANCE);
+  private boolean isHeldForMeeting() {
+    if (replays.isEmpty() || !isAnyReplayClose()) {
+      return false;
+    }
+    if (clock.nanos() - heldNanos >= BETWEEN_MEETINGS_NANOS) {
+      heldNanos = clock.nanos();
+    }
+    return clock.nanos() - heldNanos < MEETING_NANOS;
   }
 
+  private boolean isAnyReplayClose() {
+    long livePosition = total(live);
+    return replays.entrySet().stream()
+        .anyMatch(replay ->
+            livePosition - total(replay.getValue())
+                < Math.min(MEETING_DISTANCE, allowances.getOrDefault(replay.getKey(), 0L)));
+  }
+
+  /** A live poll that is under way may yet take events, which it would not give to the view. */
   private void joinLevelReplays() {
-    for (RelationId view : List.copyOf(replays.keySet())) {
+    for (RelationId view : livePolls > 0 ? List.<RelationId>of() : replayingViews()) {
       if (requireNonNull(replays.get(view)).positions().equals(live.positions())) {
-        endReplay(view);
+        retired.add(requireNonNull(replays.remove(view)));
         joined.add(view);
+        liveViews = new HashSet<>(liveViews);
         liveViews.add(view);
       }
     }
+  }
+
+  private void closeRetired() {
+    retired.forEach(Cursor::close);
+    retired.clear();
   }
 
   private void endReplay(RelationId view) {

@@ -42,14 +42,11 @@ class ShareTest {
   void membersReadInProportionToTheirWeights() {
     assertThat(
             MEMBERS.stream()
-                .map(member ->
-                    new Share(MEMBERS, member.node(), 0, 1).partitions(SOURCE, 64).length))
+                .map(member -> new Share(MEMBERS, member.node()).partitions(SOURCE, 64).length))
         .containsExactly(30, 30, 4);
   }
 
   private static Stream<Share> shares() {
-    return MEMBERS.stream()
-        .flatMap(member ->
-            IntStream.range(0, 3).mapToObj(lane -> new Share(MEMBERS, member.node(), lane, 3)));
+    return MEMBERS.stream().map(member -> new Share(MEMBERS, member.node()));
   }
 }

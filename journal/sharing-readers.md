@@ -1,0 +1,56 @@
+# One reader for all of a worker's lanes, within one budget
+
+## Problem
+
+Each lane had readers of its own for a fixed share of the partitions, and polled their sockets every 4 ms. That had four faults.
+
+- Every partition kept one whole unpacked batch, outside any budget. 64 partitions of zstd batches that unpack to 23 MB killed all nodes.
+- A partition belonged to one lane. With half of a topic in one partition, that lane decoded its live events and its history, and ran its share of the stages too.
+- Lanes with few partitions idled through a backlog, while those with many set the pace.
+- An idle worker woke each lane 250 times a second, and sent 20 fetches a second for each lane and source.
+
+## Choice
+
+A worker has one reader for each source. Its own thread sleeps in a fetch, checks what comes, and wakes the lanes. Any lane then cuts a
+**slice** from any partition: it unpacks up to 128 KiB into its own window, walks the records to find those that are due, and moves the
+partition's position past them. Only that step is serial. The lane decodes the slice and runs stage 0 while the next lane cuts the next one.
+
+| option | why not |
+| --- | --- |
+| Lanes steal whole partitions | It levels a backlog, but a hot partition still has one lane at a time. |
+| Lanes claim whole batches, without unpacking them first | A claim cannot be taken back once a later one is made. But a batch may end early at a horizon, a limit, an unknown schema or a malformed record, and 145 kB may unpack to 900 MB. Cutting finds all of that before the position moves. |
+| The fetch thread unpacks, and queues slices | One thread would unpack for all partitions, and the bytes would cross cores while they are in a cache. |
+
+None of these was built. They were turned down on the reasons given.
+
+Order within a partition is not needed downstream: aggregates do not depend on it, and upserts compare offsets.
+
+### The barrier
+
+Lanes meet a barrier at different times, since some are still in an earlier epoch's stages. The first to meet it ends reading for the epoch.
+If a poll is under way on another lane, that lane notes the offsets and opens the next epoch when it leaves. So no lane waits for a lock
+while another decodes, and a slice always belongs to the epoch whose offsets include it.
+
+### The budget
+
+| memory | bound | at the bound |
+| --- | --- | --- |
+| Answers on their way in, outside the heap and used again | an eighth of the heap's size | The connection is not read. |
+| Compressed batches | an eighth of the heap, half of it dealt out as quotas | No fetch is sent. Partitions that wait for the horizon give up their batches to one that is starved. |
+| Half-read batches' decompressors | one for each 4 MiB of that | The oldest is closed, and later unpacked again up to its position. |
+| Records larger than the window | half of that, counted four times | The partition waits. |
+
+Without giving up batches the cut by time deadlocks: the quota fills with partitions that are ahead, and the one that holds the horizon back
+is never fetched. Partitions take turns by the batch and not by the event, or 64 half-read batches would evict each other and each slice
+would unpack its batch from the start.
+
+A record over 16 MiB is rejected. A limit that followed the node's memory would have let a replay on another node count other events.
+
+### Waiting
+
+A fetch asks for one byte and waits for as long as the topic has been quiet, up to 2 s, so a lone event reaches a lane at once. While events keep
+coming, fetches are 20 ms apart and one is aimed just before the barrier. Metadata has connections of its own. When it shared the fetch's, the
+next fetch always took the connection first, and a reader stayed with a deposed leader for ever.
+
+A request times out only when no byte has come for 5 s, and fetches are sized to take a quarter of a second. Before, 8 MiB had to come within
+5 s, so a link of 24 Mbit/s, shared by three nodes, never delivered anything.
