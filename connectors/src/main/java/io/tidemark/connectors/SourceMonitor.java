@@ -60,8 +60,10 @@ public interface SourceMonitor extends AutoCloseable {
    *
    * @param deletes whether it removes the oldest, whatever their keys
    * @param compacts whether it removes those whose key has a later one
+   * @param known false if the log does not say, so that it must be taken to do both
    */
-  record Cleanup(boolean deletes, boolean compacts) {
-    public static final Cleanup DELETE = new Cleanup(true, false);
+  record Cleanup(boolean deletes, boolean compacts, boolean known) {
+    public static final Cleanup DELETE = new Cleanup(true, false, true);
+    public static final Cleanup UNKNOWN = new Cleanup(true, true, false);
   }
 }

@@ -228,7 +228,7 @@ class KafkaRulesTest {
     var producer = topic.producer(Map.of());
     String padded = "{\"n\": 1, \"padding\": \"" + "x".repeat(600_000) + "\"}";
     for (int i = 0; i < 3 * partitions; i++) {
-      long time = partitions - i % partitions;
+      long time = (long) partitions - i % partitions;
       var _ = producer.send(new ProducerRecord<>(topic.name, i % partitions, time, "", padded));
     }
     producer.flush();

@@ -144,7 +144,9 @@ final class KafkaMonitor implements SourceMonitor {
     long[] ends = new long[layout.partitions()];
     Round started =
         new Round(
-            layout, clock.nanos(), new Found(layout.identity(), starts, ends, clock.wallMillis()));
+            layout,
+            clock.nanos(),
+            new Found(layout.identity(), starts, ends, clock.wallMillis()).with(Cleanup.UNKNOWN));
     for (Node broker : layout.replicas()) {
       started.unsent.add(new Question(broker, link.question(), answer -> confirm(broker, answer)));
       if (layout.leaders().containsValue(broker)) {
@@ -187,7 +189,7 @@ final class KafkaMonitor implements SourceMonitor {
     }
   }
 
-  /** A topic whose settings the login may not see counts as one that is not compacted. */
+  /** A topic whose settings the login may not see may lose records in either way. */
   private Question cleanup(Round asking) {
     Node broker = asking.layout.leaders().values().iterator().next();
     return new Question(
@@ -204,7 +206,8 @@ final class KafkaMonitor implements SourceMonitor {
                   found.with(
                       new Cleanup(
                           policy.contains(TopicConfig.CLEANUP_POLICY_DELETE),
-                          policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)));
+                          policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT),
+                          true));
             }
           }
           return null;

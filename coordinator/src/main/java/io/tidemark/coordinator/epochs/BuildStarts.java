@@ -168,7 +168,10 @@ final class BuildStarts {
         && !Offsets.behind(needed, log.ends()).isEmpty()) {
       lack(
           view,
-          "the topic of source %s is compacted, which removes history".formatted(name(source)));
+          log.cleanup().known()
+              ? "the topic of source %s is compacted, which removes history".formatted(name(source))
+              : "the topic of source %s may be compacted, and its login lacks the right DESCRIBE_CONFIGS to find out"
+                  .formatted(name(source)));
     }
     return withinLog(view, source, needed);
   }

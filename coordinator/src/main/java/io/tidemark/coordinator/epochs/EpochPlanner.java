@@ -148,12 +148,15 @@ final class EpochPlanner {
         marks,
         reading,
         horizonMillis,
-        Upserts.feed(catalog.get(source)) ? deletesSinceMillis(progress) : SourceReader.UNLIMITED,
+        deletesSinceMillis(catalog.get(source), progress),
         replays);
   }
 
   /** A delete matters only if the tables have its key, so none does from before the first read. */
-  private static long deletesSinceMillis(SourceProgress progress) {
+  static long deletesSinceMillis(Relation source, SourceProgress progress) {
+    if (!Upserts.feed(source)) {
+      return SourceReader.UNLIMITED;
+    }
     boolean firstRead = progress.completeMillis() < progress.beganMillis() - LEVEL_MILLIS;
     return firstRead
         ? progress.beganMillis() + FIRST_READ_MILLIS

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.epochs;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.LogRecord;
@@ -51,6 +53,9 @@ public final class Resumptions {
       if (decision != null) {
         held.remove(request);
         log.accept(decision);
+        SourceWatch.sourcesOf(state.history().newestCatalog()).stream()
+            .filter(source -> source.name().equals(requireNonNull(resumeIn(request)).name()))
+            .forEach(source -> watch.endTrial(source.id()));
       }
     }
   }
@@ -96,12 +101,26 @@ public final class Resumptions {
       List<SourceGaps.Gap> gaps = Offsets.gaps(offsets, found.starts());
       return new LogRecord.SkipGaps(request, source.id(), new SourceGaps(gaps, clock.wallMillis()));
     }
-    return gone.isEmpty()
-        ? request
-        : refusal(
-            request,
-            "unread events of source %s are gone from partitions %s; RESUME WITH (history = 'available') goes on without them"
-                .formatted(source.name(), gone));
+    if (!gone.isEmpty()) {
+      return refusal(
+          request,
+          "unread events of source %s are gone from partitions %s; RESUME WITH (history = 'available') goes on without them"
+              .formatted(source.name(), gone));
+    }
+    return state.whyStopped(source.id()) == null ? request : tryReading(request, source, progress);
+  }
+
+  private @Nullable LogRecord tryReading(
+      LogRecord.Submitted request, Relation.Source source, SourceProgress progress) {
+    TrialRead trial = watch.trial(source, progress);
+    if (!trial.isOver()) {
+      return null;
+    }
+    return trial
+        .failure()
+        .map(reason ->
+            refusal(request, "source %s cannot go on: %s".formatted(source.name(), reason)))
+        .orElse(request);
   }
 
   private static LogRecord refusal(LogRecord.Submitted request, String reason) {

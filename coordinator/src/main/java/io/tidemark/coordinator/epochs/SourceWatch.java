@@ -7,6 +7,7 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.SourceProgress;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
@@ -31,6 +32,8 @@ public final class SourceWatch implements AutoCloseable {
   /** Since when each of those has had one. */
   private final SortedMap<RelationId, Long> obstructedNanos = new TreeMap<>();
 
+  private final SortedMap<RelationId, TrialRead> trials = new TreeMap<>();
+
   private record Watched(
       Map<String, String> options, SourceMonitor monitor, long sinceNanos, LogEnds ends) {}
 
@@ -53,6 +56,7 @@ public final class SourceWatch implements AutoCloseable {
       if (!(catalog.find(source).orElse(null) instanceof Relation.Source current
           && current.options().equals(requireNonNull(watched.get(source)).options))) {
         requireNonNull(watched.remove(source)).monitor.close();
+        endTrial(source);
       }
     }
     for (Relation.Source source : sourcesOf(catalog)) {
@@ -82,6 +86,18 @@ public final class SourceWatch implements AutoCloseable {
   OptionalLong reach(RelationId source, String identity, long[] offsets) {
     Watched entry = watched.get(source);
     return entry == null ? OptionalLong.empty() : entry.ends.reach(identity, offsets);
+  }
+
+  /** Returns the source's trial, and begins one if none is under way. */
+  TrialRead trial(Relation.Source source, SourceProgress progress) {
+    return trials.computeIfAbsent(source.id(), _ -> new TrialRead(connectors, source, progress));
+  }
+
+  void endTrial(RelationId source) {
+    TrialRead trial = trials.remove(source);
+    if (trial != null) {
+      trial.close();
+    }
   }
 
   /** Takes from an epoch's readings which sources wait although their logs answer. */

@@ -2,6 +2,7 @@ package io.tidemark.systemtests.sources;
 
 import static io.tidemark.systemtests.sources.KafkaCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.KafkaBroker;
@@ -145,9 +146,9 @@ class KafkaLimitsTest {
             + " (SELECT n FROM denied UNION ALL SELECT n FROM healthy) AS events");
     site.run("CREATE MATERIALIZED VIEW only_healthy AS SELECT count(*) AS n FROM healthy");
     site.run("ALTER SOURCE denied PAUSE");
-    AclBinding denial = right(AclOperation.READ, AclPermissionType.DENY);
+    AclBinding denial = right("denied", AclOperation.READ, AclPermissionType.DENY);
     site.admin
-        .createAcls(List.of(right(AclOperation.ALL, AclPermissionType.ALLOW), denial))
+        .createAcls(List.of(right("denied", AclOperation.ALL, AclPermissionType.ALLOW), denial))
         .all()
         .get();
     Thread.sleep(1000);
@@ -165,9 +166,26 @@ class KafkaLimitsTest {
     await(() -> site.source("state, lag_events", "denied"), "running|0");
   }
 
-  private static AclBinding right(AclOperation operation, AclPermissionType permission) {
+  @Test
+  void aTopicWhoseSettingsAreHiddenIsNotTrustedToHaveItsHistory() throws Exception {
+    site.kafka.createTopic("hidden", 1);
+    site.producer.send(new ProducerRecord<>("hidden", event("x"))).get();
+    site.admin
+        .createAcls(List.of(right("hidden", AclOperation.READ, AclPermissionType.ALLOW)))
+        .all()
+        .get();
+    Thread.sleep(1000);
+    assertThat(total("hidden", site.kafka.address())).isEqualTo("1|1");
+    assertThatThrownBy(() ->
+            site.run(
+                "CREATE OR REPLACE MATERIALIZED VIEW hidden_total AS SELECT max(n) AS n FROM hidden WHERE n > 0"))
+        .hasMessageContaining("DESCRIBE_CONFIGS");
+  }
+
+  private static AclBinding right(
+      String topic, AclOperation operation, AclPermissionType permission) {
     return new AclBinding(
-        new ResourcePattern(ResourceType.TOPIC, "denied", PatternType.LITERAL),
+        new ResourcePattern(ResourceType.TOPIC, topic, PatternType.LITERAL),
         new AccessControlEntry("User:ANONYMOUS", "*", operation, permission));
   }
 

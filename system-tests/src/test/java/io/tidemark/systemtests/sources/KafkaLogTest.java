@@ -2,6 +2,7 @@ package io.tidemark.systemtests.sources;
 
 import static io.tidemark.systemtests.sources.KafkaCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.FreePorts;
@@ -89,6 +90,11 @@ class KafkaLogTest {
     site.run("ALTER SOURCE paused RESUME");
     await(() -> site.source("state", "paused"), "stopped");
     assertThat(site.source("error", "paused")).contains("partition 0", "delete.retention.ms");
+
+    assertThatThrownBy(() -> site.run("ALTER SOURCE paused RESUME"))
+        .hasMessageContainingAll("cannot go on", "delete.retention.ms");
+    site.run("ALTER SOURCE paused RESUME WITH (history = 'available')");
+    site.await("SELECT k FROM paused_rows", "a,b,filler");
   }
 
   @Test

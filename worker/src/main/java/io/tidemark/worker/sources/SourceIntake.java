@@ -151,7 +151,7 @@ final class SourceIntake implements AutoCloseable {
 
   private synchronized void endLivePoll(int events) {
     livePolls--;
-    allowances.replaceAll((_, left) -> left + REPLAYED_PER_LIVE * events);
+    allowances.replaceAll((_, left) -> left + (long) REPLAYED_PER_LIVE * events);
   }
 
   /** Reads a batch for each view that replays history, and returns the total size. */
