@@ -1,5 +1,5 @@
 /*
- * Commit and recovery of one shard with three copies.
+ * Commit and recovery of one shard with three copies, whose lead may move once in each generation.
  *
  * A message stays deliverable for ever once it is sent, so it may be lost, late, repeated or
  * overtaken. The contents of an epoch are a number that names the generation that sealed them and
@@ -13,6 +13,9 @@
 #ifndef GENERATIONS
 #define GENERATIONS 2
 #endif
+#ifndef MOVES
+#define MOVES 0
+#endif
 #define WORKERS 3
 #define NOBODY WORKERS
 #define w _pid
@@ -25,6 +28,11 @@ byte latest;
 byte committed[EPOCHS + 1];
 byte base[GENERATIONS + 2];
 byte member[GENERATIONS + 1];
+
+/* The plans: from epoch movedAt on, unless that is 0, the heir leads instead of the member. */
+byte movedAt[GENERATIONS + 1];
+byte heir[GENERATIONS + 1];
+byte moves;
 
 typedef Deltas { byte contents[EPOCHS + 1] }
 Deltas sent[GENERATIONS + 1];
@@ -62,6 +70,19 @@ hidden byte answerIsCommittedHistory, countedCopyIsRight, committedEpochIsOnDisk
   -> SURVIVING(generation, staleGeneration, staleEpoch) \
   : SURVIVING(generation, HEAD_GENERATION(w), copy[w].head)))
 #define SHOWING(epoch) (SHOWS(0, epoch) + SHOWS(1, epoch) + SHOWS(2, epoch))
+
+#define IS_MOVED(gen, epoch) (movedAt[gen] != 0 && (epoch) >= movedAt[gen])
+#define NEXT (copy[w].head + 1)
+#define HEAD_FITS(gen) \
+  (HEAD_GENERATION(w) == (copy[w].head == base[gen] -> GENERATION_OF(committed[base[gen]]) : (gen)))
+
+/* EpochPipeline: each epoch's plan says who leads in it, whatever the worker has heard since. */
+#ifdef WITHOUT_LEAD_IN_PLAN
+#define STILL_LEADS (copy[w].leading)
+#else
+#define STILL_LEADS (copy[w].leading && !IS_MOVED(copy[w].entered, NEXT))
+#endif
+#define INHERITS (copy[w].entered > 0 && movedAt[copy[w].entered] != 0 && heir[copy[w].entered] == w)
 
 /* Shard.snapshot. */
 #ifdef WITHOUT_STAMPED_READS
@@ -116,7 +137,10 @@ inline restart() {
   copy[w].entered = 0;
   copy[w].leading = 0;
 #ifndef WITHOUT_INCARNATIONS
-  for (i : 1 .. generation) { member[i] = (member[i] == w -> NOBODY : member[i]) }
+  for (i : 1 .. generation) {
+    member[i] = (member[i] == w -> NOBODY : member[i]);
+    heir[i] = (movedAt[i] != 0 && heir[i] == w -> NOBODY : heir[i])
+  }
 #endif
 }
 
@@ -127,13 +151,12 @@ inline persist() {
   copy[w].chain[e] = sent[g].contents[e];
   if
   :: skip
-  :: copy[w].leading -> copy[w].head = n; restart()
+  :: copy[w].leading || INHERITS -> copy[w].head = n; restart()
   fi
 }
 
 inline seal() {
   g = copy[w].entered;
-  e = copy[w].head + 1;
   sent[g].contents[e] = 2 * g + (sent[g].contents[e] != 0);
   persist()
 }
@@ -142,7 +165,7 @@ inline seal() {
 inline applyDelta() {
   g = copy[w].entered;
   e = copy[w].head + 1;
-  n = HEAD_GENERATION(w) == (copy[w].head == base[g] -> GENERATION_OF(committed[base[g]]) : g);
+  n = HEAD_FITS(g);
 #ifdef WITHOUT_FENCE
   select (g : 1 .. generation);
   n = 1;
@@ -188,7 +211,18 @@ active [WORKERS] proctype Worker() {
 end:
   do
   :: atomic { copy[w].entered < generation -> enter(); check() }
-  :: atomic { copy[w].leading && copy[w].head < EPOCHS -> seal(); check() }
+  :: atomic { STILL_LEADS && copy[w].head < EPOCHS -> e = NEXT; seal(); check() }
+#ifdef WITHOUT_TAKEOVER_WAIT
+  :: atomic {
+      INHERITS && copy[w].head < EPOCHS ->
+      e = MAX(NEXT, movedAt[copy[w].entered]); seal(); check()
+    }
+#else
+  :: atomic {
+      INHERITS && copy[w].head < EPOCHS && IS_MOVED(copy[w].entered, NEXT) &&
+      HEAD_FITS(copy[w].entered) -> e = NEXT; seal(); check()
+    }
+#endif
   :: atomic { copy[w].entered > 0 && copy[w].head < EPOCHS -> applyDelta(); check() }
   :: atomic { copy[w].entered > 0 && copy[w].head < latest -> fetch(); check() }
   :: d_step { IS_STALE(w) -> isStale = 0; staleGeneration = 0; staleEpoch = 0 }
@@ -228,6 +262,19 @@ inline recover() {
   fi
 }
 
+/* EpochDriver.sendBarrier: names another leader, whatever it holds, for an epoch without a plan. */
+inline move() {
+  select (chosen : 0 .. WORKERS - 1);
+  select (e : base[generation] + 1 .. EPOCHS);
+  if
+  :: sent[generation].contents[e] == 0 && chosen != member[generation] ->
+    moves++;
+    movedAt[generation] = e;
+    heir[generation] = (IS_STALE(chosen) -> NOBODY : chosen)
+  :: else
+  fi
+}
+
 active proctype Coordinator() {
   /* Workers 1 and 2 are alike. */
   atomic { select (chosen : 0 .. 1); member[1] = chosen; generation = 1; chosen = 0 }
@@ -237,6 +284,7 @@ end:
       latest < EPOCHS && sent[generation].contents[latest + 1] != 0 &&
       SHOWING(latest + 1) >= MIN_COPIES -> commit(); check()
     }
+  :: atomic { moves < MOVES && movedAt[generation] == 0 && latest < EPOCHS -> move(); check() }
   :: atomic { generation < GENERATIONS -> recover(); check() }
   od
 }
