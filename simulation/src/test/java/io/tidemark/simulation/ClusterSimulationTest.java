@@ -28,6 +28,11 @@ class ClusterSimulationTest {
     check(Math.ceilDiv(SEEDS, 8), Run::inGroups);
   }
 
+  @Test
+  void theyHoldWhileWorkMovesAllTheTime() {
+    check(Math.ceilDiv(SEEDS, 4), Run::whileMoving);
+  }
+
   private static void check(int seeds, LongFunction<Run.Summary> play) {
     SortedMap<Long, AssertionError> failures = Collections.synchronizedSortedMap(new TreeMap<>());
     List<Run.Summary> runs =

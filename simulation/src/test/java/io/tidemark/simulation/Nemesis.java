@@ -29,6 +29,7 @@ final class Nemesis {
   private final List<SimulatedDisk.Image> oldDisks = new ArrayList<>();
   private final List<String> history = new ArrayList<>();
   private boolean stopped;
+  private boolean moving;
   private int changesDone;
   private Duration diskFullUntil = Duration.ZERO;
 
@@ -78,14 +79,37 @@ final class Nemesis {
     return simulation.now().compareTo(diskFullUntil) < 0;
   }
 
+  /** Adds drains and orderly stops at short intervals to the faults. */
+  void keepWorkMoving() {
+    moving = true;
+  }
+
   void start() {
+    strikeSoon();
+    if (moving) {
+      moveSoon();
+    }
+  }
+
+  private void moveSoon() {
+    simulation.schedule(
+        Duration.ofMillis(random.nextInt(500, 4000)),
+        () -> {
+          if (!stopped) {
+            strike(random.nextInt(3) == 0 ? Fault.STOP : Fault.DRAIN, anyNode());
+            moveSoon();
+          }
+        });
+  }
+
+  private void strikeSoon() {
     simulation.schedule(
         Duration.ofMillis(random.nextInt(100, 5000)),
         () -> {
           if (!stopped) {
             oldDisks.add(unlucky.disk().copy());
             strike(Fault.values()[random.nextInt(Fault.values().length)], anyNode());
-            start();
+            strikeSoon();
           }
         });
   }

@@ -59,8 +59,24 @@ final class Run {
     return of(seed, new SimulatedCluster.Shape(9 + (int) (seed % 3), 14, 2, 1));
   }
 
+  /** Drains and refills one node after another all the time, so that faults meet moves. */
+  static Summary whileMoving(long seed) {
+    boolean grouped = seed % 4 == 3;
+    Run run =
+        new Run(
+            seed,
+            grouped
+                ? new SimulatedCluster.Shape(10, 14, 2, 1)
+                : SimulatedCluster.Shape.small(4 + (int) (seed % 4)));
+    run.nemesis.keepWorkMoving();
+    return play(run);
+  }
+
   private static Summary of(long seed, SimulatedCluster.Shape shape) {
-    Run run = new Run(seed, shape);
+    return play(new Run(seed, shape));
+  }
+
+  private static Summary play(Run run) {
     try {
       return run.play();
     } catch (AssertionError | RuntimeException e) {
