@@ -2,6 +2,9 @@ package io.tidemark.client;
 
 import static java.util.Objects.requireNonNull;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.tidemark.protocol.Placement;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.DataflowPlan;
 import io.tidemark.plan.Relation;
@@ -72,6 +75,7 @@ public final class ClusterClient implements Cluster {
   private final Requester writes;
   private final AtomicLong writeBytesInFlight = new AtomicLong();
   private final Map<Long, Snapshot> pinned = new ConcurrentHashMap<>();
+  private @Nullable NodeId sequencer;
   private long generation;
 
   private ClusterClient(Platform platform, Supplier<Roster> roster, LocalShards localShards) {
@@ -312,8 +316,8 @@ public final class ClusterClient implements Cluster {
   }
 
   private void sendWrite(RequestId id, byte[] request) {
-    NodeId sequencer = feed.placement().shards().get(Dataflow.SINGLETON_SHARD).leader();
-    platform.network().send(sequencer, Channel.REQUEST, new ShardRequest.Write(id, request));
+    NodeId leader = feed.placement().shards().get(Dataflow.SINGLETON_SHARD).leader();
+    platform.network().send(leader, Channel.REQUEST, new ShardRequest.Write(id, request));
   }
 
   private void receive(NodeId coordinator, ToGateway message) {
@@ -355,8 +359,11 @@ public final class ClusterClient implements Cluster {
 
   private void feedChanged() {
     visibility.check();
-    if (feed.placement().generation() != generation) {
-      generation = feed.placement().generation();
+    Placement placement = feed.placement();
+    NodeId leader = placement.shards().isEmpty() ? null : placement.shards().get(Dataflow.SINGLETON_SHARD).leader();
+    if (placement.generation() != generation || !Objects.equals(leader, sequencer)) {
+      generation = placement.generation();
+      sequencer = leader;
       writes.resendWithin(RECOVERY);
     }
     EpochSnapshot newest = feed.newest();

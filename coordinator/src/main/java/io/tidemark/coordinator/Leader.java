@@ -1,7 +1,10 @@
 package io.tidemark.coordinator;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.HashSet;
+import io.tidemark.coordinator.placement.Limits;
+import io.tidemark.coordinator.placement.Stalls;
+import io.tidemark.coordinator.epochs.Readers;
+import io.tidemark.protocol.Tempo;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.epochs.BuildMeter;
@@ -21,36 +24,45 @@ import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Origin;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
-import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * What a coordinator does while it leads. It starts with a generation of its own, so that nothing a
- * deposed leader still sends can mix with its epochs.
+ * deposed leader still sends can mix with its epochs. Its phases are:
+ *
+ * <ul>
+ *   <li>{@code Recovering}, at first and after a failure. It goes on to {@code Placing} once every
+ *       shard has a copy of the last commit.
+ *   <li>{@code Placing}, while a placement is on its way into the log. No commit may be decided by
+ *       copies that it is about to replace. A new generation then starts {@code Running}, and any
+ *       other change goes back to the phase before.
+ *   <li>{@code Running}, which commits epochs and moves work. A failure leads to {@code Recovering}.
+ *   <li>{@code Abdicating}, which commits the open epoch before the log passes to other
+ *       coordinators. If that fails, it goes on to {@code Recovering} with nothing to undo.
+ * </ul>
  */
 final class Leader implements EpochDriver.Commits, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
-  /** Copies are admitted and moved on one check in this many. */
-  private static final int CHECKS_PER_GROWTH = 6;
+  private sealed interface Phase {}
 
-  /**
-   * A handover restarts the copying of shards, so it waits for the cluster to have been calm for
-   * this long.
-   */
-  private static final long CALM_NANOS = Duration.ofSeconds(2).toNanos();
+  private record Recovering(String reason) implements Phase {}
+
+  private record Placing(Phase before) implements Phase {}
+
+  private record Running(EpochDriver driver) implements Phase {}
+
+  private record Abdicating(EpochDriver driver) implements Phase {}
 
   private final Platform platform;
   private final Clock clock;
@@ -66,20 +78,18 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final BuildMeter meter;
   private final Resumptions resumptions;
   private final Pacing pacing = new Pacing();
-  private final Patience patience = new Patience();
+  private final Readers readers;
+  private final Stalls stalls;
   private final long author;
   private final long startedNanos;
   private final PinTimers pinTimers;
 
-  private @Nullable EpochDriver driver;
+  private Phase phase = new Recovering("this coordinator has taken the lead");
   private Stamp proposed;
-  private long proposedPlacement;
-  private long placedNanos;
-  private long generationNanos;
   private long checkedNanos;
   private long grownNanos;
+  private long reviewedNanos;
   private @Nullable String loggedObstacle;
-  private String handoverReason = "";
 
   Leader(
       Platform platform,
@@ -121,9 +131,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     startedNanos = clock.nanos();
     checkedNanos = startedNanos - checkNanos();
     grownNanos = startedNanos;
-    placedNanos = startedNanos;
+    reviewedNanos = startedNanos;
+ readers = new Readers(clock);
+ stalls = new Stalls(clock);
     proposed = origin.map(Origin::epoch).orElse(state.history().latest()).stamp();
-    proposedPlacement = state.placement().version();
     gateways.inherit(state.history());
     watch.follow(state.history().newestCatalog());
   }
@@ -146,7 +157,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Returns the nodes that the next commit waits for, if it is due. */
   Set<NodeId> stragglers() {
-    return driver == null || driver.overdueNanos() == 0 ? Set.of() : driver.stragglers().keySet();
+    return driver().map(driver -> driver.holdup().stragglers().keySet()).orElse(Set.of());
   }
 
   BuildMeter meter() {
@@ -156,7 +167,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   /** Returns why no epochs commit, if the reason needs an operator or a node to come back. */
   @Nullable String obstacle() {
     Placement placement = state.placement();
-    if (driver != null && copies().lacksCopies()) {
+    if (driver().isPresent() && copies().lacksCopies()) {
       return "commits wait until every shard has %d copies in sync"
           .formatted(placement.minCopies());
     }
@@ -172,46 +183,44 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Does whatever is due. */
   void step() {
-    // No commit may be decided by an in-sync set that a record on its way is about to replace.
-    if (isPlacing()) {
-      return;
-    }
-    if (clock.nanos() - checkedNanos >= checkNanos()) {
+    if (!(phase instanceof Placing) && clock.nanos() - checkedNanos >= checkNanos()) {
       checkedNanos = clock.nanos();
       herald.check();
-      steward.check();
+      steward.check(finishing());
       gateways.forget(steward.departures()::isGone);
       supervise();
       expirePins();
       resumptions.step();
     }
-    if (driver != null && !isPlacing()) {
-      driver.step();
-      if (driver.hasWoundDown() && !steward.succession().proceed()) {
-        recover(handoverReason);
+    switch (phase) {
+      case Running(EpochDriver driver) -> driver.step();
+      case Abdicating(EpochDriver driver) -> {
+        driver.step();
+        if (driver.hasWoundDown() && !steward.succession().proceed()) {
+          recover("the log was to pass to another coordinator");
+        }
       }
+      case Recovering _, Placing _ -> {}
     }
   }
 
   /** Does not count it against the workers that this process stood still. */
   void excuse() {
-    if (driver != null) {
-      driver.restartDeadline();
-    }
+    driver().ifPresent(EpochDriver::restartDeadline);
   }
 
   /** Takes note of a placement that the log has accepted. */
   void placed(boolean newGeneration) {
-    if (state.placementAuthor() != author) {
+    if (state.placementAuthor() != author || !(phase instanceof Placing(Phase before))) {
       throw new InvariantViolation(
           "placement %d is another leader's".formatted(state.placement().version()));
     }
-    placedNanos = clock.nanos();
-    if (newGeneration) {
-      generationNanos = placedNanos;
-      patience.generationStarted();
-      driver = new EpochDriver(platform, state, workers, broadcast, watch, pacing, this);
-    }
+    phase =
+        newGeneration
+            ? new Running(
+                new EpochDriver(platform, state, workers, broadcast, watch, pacing, readers, this))
+            : before;
+    driver().ifPresent(EpochDriver::placed);
   }
 
   @Override
@@ -223,7 +232,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     append(new LogRecord.Commit(predecessor, epoch, floor, gateways.holds(history)));
     proposed = epoch.stamp();
     meter.observe();
-    patience.committed(requireNonNull(driver).overdueNanos());
+    stalls.committed(driver().orElseThrow().overdueNanos(), tempo());
   }
 
   @Override
@@ -241,39 +250,57 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     watch.close();
   }
 
-  private long checkNanos() {
-    return state.placement().grid().tempo().check().toNanos();
+  private Tempo tempo() {
+    return state.placement().grid().tempo();
   }
 
-  private boolean isPlacing() {
-    return state.placement().version() < proposedPlacement;
+  private long checkNanos() {
+    return tempo().check().toNanos();
+  }
+
+  private Optional<EpochDriver> driver() {
+    return switch (phase instanceof Placing(Phase before) ? before : phase) {
+      case Running(EpochDriver driver) -> Optional.of(driver);
+      case Abdicating(EpochDriver driver) -> Optional.of(driver);
+      case Recovering _, Placing _ -> Optional.empty();
+    };
+  }
+
+  /** Returns the former members whose last epochs have yet to commit. */
+  private Set<NodeId> finishing() {
+    Set<NodeId> nodes = new HashSet<>();
+    driver()
+        .filter(driver -> !driver.isSettled())
+        .ifPresent(driver -> {
+          driver.working().forEach(member -> nodes.add(member.node()));
+          state.placement().memberNodes().forEach(nodes::remove);
+        });
+    return nodes;
   }
 
   private void supervise() {
-    Placement placement = state.placement();
-    Optional<NodeId> failed = driver == null ? Optional.empty() : supervisor.failedNode(placement);
-    if (driver == null) {
-      if (!steward.succession().proceed()) {
-        recover("the last one has no driver");
+    switch (phase) {
+      case Recovering(String reason) -> {
+        if (!steward.succession().proceed()) {
+          recover(reason);
+        }
       }
-    } else if (failed.isPresent()) {
-      recover(failed.get() + " failed or restarted");
-    } else if (driver.overdueNanos() > patience.forMessagesNanos() && breakStall(driver)) {
-      patience.ranOut();
-    } else if (!driver.isWindingDown() && steward.urgentHandover().isPresent()) {
-      steward.urgentHandover().ifPresent(this::handOver);
-    } else {
-      boolean grow = clock.nanos() - grownNanos > CHECKS_PER_GROWTH * checkNanos();
-      grownNanos = grow ? clock.nanos() : grownNanos;
-      Placement adjusted = supervisor.adjust(placement, proposed.epoch(), grow);
-      if (adjusted != null) {
-        propose(adjusted);
-      } else if (grow && !driver.isWindingDown()) {
-        boolean calm = clock.nanos() - placedNanos > CALM_NANOS;
-        supervisor
-            .wantsHandover(placement, clock.nanos() - generationNanos, calm)
-            .ifPresent(this::handOver);
+      case Running(EpochDriver driver) -> {
+        if (canGoOn(driver)) {
+          if (steward.succession().isDue() && !copies().lacksCopies()) {
+            driver.windDown();
+            phase = new Abdicating(driver);
+          } else {
+            adjust(driver.isSettled());
+          }
+        }
       }
+      case Abdicating(EpochDriver driver) -> {
+        if (canGoOn(driver)) {
+          adjust(false);
+        }
+      }
+      case Placing _ -> {}
     }
     String obstacle = obstacle();
     if (obstacle != null && !obstacle.equals(loggedObstacle)) {
@@ -286,32 +313,56 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     }
   }
 
-  private boolean breakStall(EpochDriver stalled) {
-    SortedMap<NodeId, Wait> stragglers = stalled.stragglers();
-    Optional<NodeId> culprit =
-        Blame.culprit(stragglers, copies().inSyncNodes().size(), workers::load);
-    // Work that is merely slow gets longer, since a rollback would only start it again.
-    boolean atWork = stragglers.values().stream().anyMatch(wait -> wait.nodes().isEmpty());
-    if (stragglers.isEmpty()
-        || (atWork && stalled.overdueNanos() < patience.forWorkNanos())
-        || (culprit.isEmpty() && stalled.overdueNanos() < 5 * patience.forMessagesNanos())) {
-      return false;
+  /** Starts a recovery, and returns false, if the uncommitted epochs cannot be finished. */
+  private boolean canGoOn(EpochDriver driver) {
+    Optional<String> trouble =
+        supervisor
+            .failedNode(state.placement(), driver.working())
+            .map(node -> node + " failed or restarted");
+    if (trouble.isEmpty() && driver.hasBegun() && copies().lacksCopies()) {
+      trouble = Optional.of("a shard has too few copies");
     }
-    culprit.ifPresent(supervisor::distrust);
-    recover(
-        "epoch %d waits for %s"
-            .formatted(proposed.epoch() + 1, culprit.map(NodeId::name).orElse("most workers")));
-    return true;
+    trouble = trouble.or(() -> judgeStall(driver));
+    trouble.ifPresent(this::recover);
+    return trouble.isEmpty();
   }
 
-  /** Starts the next generation at a barrier. */
-  private void handOver(String reason) {
-    handoverReason = reason;
-    requireNonNull(driver).windDown();
+  /** Stops relying on whoever holds the next commit back, and says why to roll back, if at all. */
+  private Optional<String> judgeStall(EpochDriver driver) {
+    Stalls.Verdict verdict =
+        stalls.judge(driver.holdup(), tempo(), supervisor.trust()::isTrusted).orElse(null);
+    if (verdict == null) {
+      return Optional.empty();
+    }
+    verdict.culprits().forEach(supervisor.trust()::withdraw);
+    String reason =
+        "epoch %d waits for %s"
+            .formatted(
+                proposed.epoch() + 1,
+                verdict.culprits().isEmpty() ? "no worker in particular" : verdict.culprits());
+    if (!verdict.rollBack()) {
+      LOG.info("Going on without some copies, because {}", reason);
+    }
+    return Optional.of(reason).filter(_ -> verdict.rollBack());
+  }
+
+  /** Drops what is unfit. If the last move has taken effect, it also takes the next step. */
+  private void adjust(boolean mayGrow) {
+    long now = clock.nanos();
+    if (now - reviewedNanos >= Limits.REVIEW.toNanos()) {
+      reviewedNanos = now;
+      supervisor.review(state.placement(), tempo().isBehind(state.history().latest().lagMillis()));
+    }
+    boolean grow = mayGrow && now - grownNanos > Limits.CHECKS_PER_STEP * checkNanos();
+    grownNanos = grow ? now : grownNanos;
+    Placement next = supervisor.adjust(state.placement(), proposed.epoch(), grow);
+    if (next != null) {
+      propose(next);
+    }
   }
 
   private void recover(String reason) {
-    driver = null;
+    phase = new Recovering(reason);
     Placement next = supervisor.recover(state.placement(), proposed);
     if (next != null) {
       LOG.info(
@@ -325,7 +376,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   }
 
   private void propose(Placement placement) {
-    proposedPlacement = placement.version();
+    phase = new Placing(phase);
     append(new LogRecord.Place(PlacementChange.between(state.placement(), placement), author));
   }
 

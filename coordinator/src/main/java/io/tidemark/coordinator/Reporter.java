@@ -165,6 +165,8 @@ final class Reporter {
       state = "stopping";
     } else if (leavers.isDeparting(node)) {
       state = inSync + missing > 0 ? "draining" : "drained";
+    } else if (workers.isLoading(node)) {
+ detail = "it is loading its copies";
     } else if (workers.isHeard(node) && !workers.isUp(node)) {
       state = "faulty";
       detail = workers.status(node).fault();

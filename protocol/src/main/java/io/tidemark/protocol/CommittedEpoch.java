@@ -13,11 +13,13 @@ import java.util.SortedMap;
  *
  * @param timeMicros never falls, so it stays ahead after a clock that jumped has come back
  * @param wallMillis the leader's time of day at the commit, to compare the sources' progress with
+ * @param lagMillis how far the published views trail the sources that this epoch read from, by the leader's clock alone. {@link Tempo#isBehind} judges it.
  */
 public record CommittedEpoch(
     Stamp stamp,
     long timeMicros,
     long wallMillis,
+    long lagMillis,
     long catalogVersion,
     SortedMap<RelationId, SourceProgress> sources,
     SortedMap<RelationId, BuildProgress> builds,
@@ -27,10 +29,17 @@ public record CommittedEpoch(
           Stamp.ORIGIN,
           0,
           0,
+          0,
           Catalog.EMPTY.version(),
           Collections.emptySortedMap(),
           Collections.emptySortedMap(),
           List.of());
+
+  /** Returns how far a new view has read each partition of a source, if it has begun to. */
+  public long[] replayOffsets(RelationId view, RelationId source) {
+    BuildProgress progress = builds.get(view);
+    return progress == null ? new long[0] : progress.offsets().getOrDefault(source, new long[0]);
+  }
 
   public long epoch() {
     return stamp.epoch();

@@ -19,9 +19,14 @@ public record EpochPlan(
     return new EpochPlan(stamp, catalog, 0, feeds, loads);
   }
 
+  public EpochPlan withCatalog(Catalog definitions) {
+    return new EpochPlan(stamp, definitions, eventBudget, feeds, loads);
+  }
+
   /**
-   * One source. Each member reads its share of the partitions.
+   * One source.
    *
+   * @param readers for each partition, the position of its reader among the members, or {@link #NOBODY}
    * @param starts for each partition, the offset to go on from unless the reader is further
    * @param marks those of the starts; partitions past its end have none
    * @param reading false while the source is paused, has failed, or has no view
@@ -32,12 +37,16 @@ public record EpochPlan(
   public record Feed(
       RelationId source,
       String identity,
+      int[] readers,
       long[] starts,
       int[] marks,
       boolean reading,
       long horizonMillis,
       long deletesSinceMillis,
-      List<Replay> replays) {}
+      List<Replay> replays) {
+ /** The reader of a partition that rests on its way from one member to another. */
+ public static final int NOBODY = -1;
+}
 
   /**
    * A new view reads a source for itself, from these offsets, until it meets the live reader.

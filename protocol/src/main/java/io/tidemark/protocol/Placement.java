@@ -12,10 +12,9 @@ import java.util.TreeMap;
  *
  * @param version rises with every change
  * @param base the committed epoch from which this generation goes on
- * @param members the processes that lead shards and read sources in this generation
+ * @param members the processes that lead shards and read sources, from the next barrier on
  * @param addresses where each worker listens
  * @param minCopies how many copies of each shard a commit needs
- * @param grid changes only with the generation
  */
 public record Placement(
     long version,
@@ -45,7 +44,7 @@ public record Placement(
    *
    * @param incarnation is new whenever the worker may have lost anything, so that it cannot take up
    *     a duty that was given to it on the strength of what it had before
-   * @param weight its share of the sources' partitions, relative to the other members'
+   * @param weight its share of leads and partitions, relative to the other members'
    */
   public record Member(NodeId node, long incarnation, int weight) {
     public static final int FULL_WEIGHT = 100;

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /**
  * The copies of one shard.
  *
- * @param leader the copy that runs the dataflow. It changes only with the generation.
+ * @param leader the copy that runs the dataflow, from the next barrier on
  * @param homes the nodes that should have a copy
  * @param inSync the copies that hold every committed epoch, and that each commit waits for
  */
@@ -19,6 +19,10 @@ public record ShardPlacement(NodeId leader, List<NodeId> homes, List<NodeId> inS
   public List<NodeId> holders() {
     return Stream.concat(inSync.stream(), homes.stream()).distinct().toList();
   }
+
+  public ShardPlacement withLeader(NodeId node) {
+ return new ShardPlacement(node, homes, inSync);
+}
 
   public ShardPlacement withInSync(List<NodeId> nodes) {
     return new ShardPlacement(leader, homes, nodes);

@@ -39,6 +39,22 @@ public record Tempo(
           ofMillis(100),
           ofMillis(50));
 
+  /**
+   * A healthy lag reads as up to half a second, since brokers are asked for their ends only a few
+   * times a second.
+   */
+  private static final long BEHIND_MILLIS = 750;
+
+  /** Returns the lag beyond which ingest is behind. Everything that yields to ingest goes by it. */
+  public long behindMillis() {
+    return BEHIND_MILLIS + 2 * overhead.toMillis();
+  }
+
+  /** Judges a {@linkplain CommittedEpoch#lagMillis commit's lag}. */
+  public boolean isBehind(long lagMillis) {
+    return lagMillis > behindMillis();
+  }
+
   /** Each epoch has a fixed cost that grows with the number of groups, so epochs lengthen too. */
   static Tempo grouped(int groups) {
     return new Tempo(

@@ -20,7 +20,7 @@ public sealed interface ToCoordinator {
    * @param sequence rises within an incarnation
    * @param fault why the worker is out of service
    * @param cold whether its process has yet to run or rehearse the dataflow
-   * @param newcomer whether this incarnation has yet to be a member of full weight
+   * @param loading whether it is still reading its copies from its disk
    * @param placementVersion the newest placement that it has
    * @param durable what its disk holds
    * @param work its part in the newest generation that it has rolled back to
@@ -34,7 +34,7 @@ public sealed interface ToCoordinator {
       @Nullable String fault,
       Strain strain,
       boolean cold,
-      boolean newcomer,
+      boolean loading,
       long placementVersion,
       List<Holding> durable,
       Work work)

@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
@@ -37,8 +38,9 @@ public sealed interface ToWorker {
    * Ends the open epoch, unless this is a generation's first barrier, and opens the next.
    *
    * @param timeMicros the timestamp of the epoch that ends
+   * @param assignment who works in the next epoch, or null if that stays as it is. If it has a new member, the plan has its catalog.
    */
-  record Barrier(long timeMicros, EpochPlan next) implements ToWorker {}
+  record Barrier(long timeMicros, EpochPlan next, @Nullable Assignment assignment) implements ToWorker {}
 
   /**
    * The latest commit, and what must stay readable.
@@ -49,6 +51,7 @@ public sealed interface ToWorker {
   record Committed(
       long generation,
       Stamp stamp,
+      long lagMillis,
       long floor,
       long[] pins,
       int nextRelation,

@@ -2,7 +2,6 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.client.Snapshot;
 import io.tidemark.fakes.SimulatedNetwork.Envelope;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
@@ -55,8 +54,8 @@ class InterruptionsTest {
     simulation.runFor(Duration.ofSeconds(2));
     Bank.SCHEMA.forEach(sql -> await(session().define(sql)));
     await(session().write("INSERT INTO counter VALUES ($1, 0)", 1));
-    Snapshot ready = await(session().latest());
-    new Clients(simulation, cluster, bank, referee, () -> false).start(ready.epoch());
+    await(session().latest());
+    new Clients(simulation, cluster, bank, referee, () -> false).startFew();
     simulation.runFor(Duration.ofSeconds(11));
     placements.subList(0, placements.size() - 1).clear();
     longestGap = Duration.ZERO;

@@ -1,5 +1,6 @@
 package io.tidemark.worker;
 
+import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ToCoordinator;
@@ -74,7 +75,7 @@ final class Generation {
                 tenure()
                     .onControlLoop(() -> {
                       if (--lanesLeft[0] == 0) {
-                        tenure().afterSync(context.store(), () -> start(member, onBaseMissing));
+                        tenure().afterSync(context.store(), () -> start(incarnation, member, onBaseMissing));
                       }
                     });
               });
@@ -86,6 +87,9 @@ final class Generation {
     if (copies != null) {
       copies.place(next);
     }
+    if (pipeline != null && !leads(Dataflow.SINGLETON_SHARD)) {
+ pipeline.dropWaitingWrites();
+}
   }
 
   void receive(ToWorker.Barrier barrier) {
@@ -113,7 +117,7 @@ final class Generation {
   }
 
   void receive(NodeId gateway, ShardRequest.Write write) {
-    if (pipeline != null) {
+    if (pipeline != null && leads(Dataflow.SINGLETON_SHARD)) {
       pipeline.receive(gateway, write);
     }
   }
@@ -122,7 +126,7 @@ final class Generation {
     if (notice.generation() != number() || copies == null) {
       return;
     }
-    copies.committed(notice.stamp());
+    copies.committed(notice.stamp(), placement.grid().tempo().isBehind(notice.lagMillis()));
     if (pipeline != null) {
       pipeline.committed(notice.stamp().epoch());
     }
@@ -137,6 +141,10 @@ final class Generation {
         : pipeline.work(copies.awaitedLeaders(), copies.owedStep());
   }
 
+  private boolean leads(int shard) {
+    return placement.shards().get(shard).leader().equals(context.self());
+  }
+
   private void rollBack(Placement entered, int shard) {
     Shard copy = context.shard(shard);
     long surviving = entered.survivingEpoch(copy.head());
@@ -147,19 +155,18 @@ final class Generation {
     }
   }
 
-  private void start(boolean member, Runnable onBaseMissing) {
+  private void start(long incarnation, boolean member, Runnable onBaseMissing) {
     Copies started = new Copies(context, placement, transfers);
     copies = started;
-    if (member) {
-      boolean holdsBase =
-          IntStream.range(0, placement.shards().size())
-              .filter(shard -> placement.shards().get(shard).leader().equals(context.self()))
-              .allMatch(shard -> context.shard(shard).head().equals(placement.base()));
-      if (holdsBase) {
-        pipeline = new EpochPipeline(context, placement, requests, started::sealed);
-      } else {
-        onBaseMissing.run();
-      }
+    boolean holdsBase =
+        IntStream.range(0, placement.shards().size())
+            .filter(shard -> member && leads(shard))
+            .allMatch(shard -> context.shard(shard).head().equals(placement.base()));
+    if (holdsBase) {
+      pipeline = new EpochPipeline(context, placement, incarnation, requests, started);
+      started.whenApplied(pipeline::advance);
+    } else {
+      onBaseMissing.run();
     }
     context.statusChanged().run();
   }

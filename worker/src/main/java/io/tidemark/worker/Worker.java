@@ -237,7 +237,7 @@ public final class Worker {
               platform.clock(),
               connectors,
               () -> control.execute(() -> warm = true))
-          .start(plan, network.self());
+          .start(plan);
     }
   }
 
@@ -315,17 +315,13 @@ public final class Worker {
     });
   }
 
-  private StatusReports.@Nullable Standing standing() {
-    if (keeper.store() == null && keeper.fault() == null) {
-      return null;
-    }
+  private StatusReports.Standing standing() {
     Generation current = generation;
     Copies copies = current == null ? null : current.copies();
     if (copies != null) {
       durable = copies.durable();
     }
     return new StatusReports.Standing(
-        network.self(),
         incarnation,
         keeper.store(),
         keeper.fault(),

@@ -12,7 +12,6 @@ final class BuildPacing {
   /** Less than a backlog may take, so that a failure during a build finds the tables fresh. */
   private static final long TARGET_NANOS = Duration.ofMillis(250).toNanos();
 
-  private static final long BEHIND_MILLIS = 600;
   private static final long LONGEST_YIELD_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long LAP_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long GAIN_MILLIS_PER_LAP = 500;
@@ -38,9 +37,9 @@ final class BuildPacing {
   private int events = LEAST_EVENTS;
   private int shards = FIRST_SHARDS;
 
-  /** Takes note of the age of the oldest live event that has not been read. */
+  /** Takes note of how far ingest is behind, or of 0 if it is not. */
   void trailing(long millis, long nowNanos) {
-    if (millis < BEHIND_MILLIS) {
+    if (millis == 0) {
       live = Live.LEVEL;
       return;
     }

@@ -96,11 +96,10 @@ final class Builds {
     started.forEach((view, build) -> {
       if (isReplayed(catalog, source)
           && ((Relation.View) catalog.get(view)).reads().contains(source)) {
-        replays.add(
-            new EpochPlan.Replay(
-                view,
-                Offsets.extend(build.starts.getOrDefault(source, new long[0]), progress.origins()),
-                budget));
+        long[] starts =
+            Offsets.extend(build.starts.getOrDefault(source, new long[0]), progress.origins());
+        long[] committed = state.history().latest().replayOffsets(view, source);
+        replays.add(new EpochPlan.Replay(view, Offsets.later(starts, committed), budget));
       }
     });
     return replays;

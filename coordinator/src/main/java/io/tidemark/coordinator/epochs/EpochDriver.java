@@ -2,6 +2,10 @@ package io.tidemark.coordinator.epochs;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.Stream;
+import java.util.LinkedHashSet;
+import io.tidemark.coordinator.placement.Stalls;
+import io.tidemark.protocol.Assignment;
 import io.tidemark.coordinator.Broadcast;
 import io.tidemark.coordinator.placement.CopyIndex;
 import io.tidemark.coordinator.placement.Workers;
@@ -34,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Drives one generation: sends barriers, and commits each epoch once every member has sealed it and
  * every in-sync copy has it on disk. A generation has one driver ever, so an epoch has one plan.
+ * Each barrier can bring the newest placement's members and leaders into force.
  */
 public final class EpochDriver {
 
@@ -44,7 +49,6 @@ public final class EpochDriver {
 
   private final Clock clock;
   private final Broadcast broadcast;
-  private final Tempo tempo;
   private final RollCall sealing = new RollCall();
   private final RollCall storing = new RollCall();
   private final ClusterState state;
@@ -54,10 +58,17 @@ public final class EpochDriver {
   private final Commits commits;
   private final Builds builds;
   private final EpochPlanner planner;
+  private final Readers readers;
   private final long generation;
+
+ /** The version of the placement that began the generation. */
+ private final long firstVersion;
 
   /** Oldest first. The last is open, and the others wait for their commit. */
   private final Deque<Epoch> epochs = new ArrayDeque<>();
+
+  /** That of the newest placement. */
+  private Assignment assignment;
 
   private CommittedEpoch proposed;
   private long timeMicros;
@@ -79,14 +90,22 @@ public final class EpochDriver {
   private static final class Epoch {
     final EpochPlanner.Planned planned;
     final ToWorker.Barrier opener;
+    final Assignment assignment;
+
+ /** Its members, and those of the epoch that its barrier closes. */
+ final List<NodeId> addressees;
+
     final long openedNanos;
     long closedNanos;
+ long sealedNanos;
     long timeMicros;
 
     /** Empty until all members have sealed it. */
     List<EpochResult> results = List.of();
 
-    Epoch(EpochPlanner.Planned planned, ToWorker.Barrier opener, long openedNanos) {
+    Epoch(EpochPlanner.Planned planned, ToWorker.Barrier opener, Assignment assignment, List<NodeId> addressees, long openedNanos) {
+ this.assignment = assignment;
+ this.addressees = addressees;
       this.planned = planned;
       this.opener = opener;
       this.openedNanos = openedNanos;
@@ -104,17 +123,20 @@ public final class EpochDriver {
       Broadcast broadcast,
       SourceWatch watch,
       Pacing pacing,
+      Readers readers,
       Commits commits) {
     this.clock = platform.clock();
     this.broadcast = broadcast;
-    tempo = state.placement().grid().tempo();
+    assignment = Assignment.of(state.placement());
+ firstVersion = assignment.version();
+ this.readers = readers;
     this.state = state;
     this.workers = workers;
     this.watch = watch;
     this.pacing = pacing;
     this.commits = commits;
     builds = new Builds(clock, state, watch, commits::append);
-    planner = new EpochPlanner(clock, state, workers, watch, pacing, builds, commits::append);
+    planner = new EpochPlanner(clock, state, workers, watch, pacing, readers, builds, commits::append);
     generation = state.placement().generation();
     proposed = state.history().latest();
     timeMicros = proposed.timeMicros();
@@ -135,8 +157,29 @@ public final class EpochDriver {
     windingDown = true;
   }
 
-  public boolean isWindingDown() {
-    return windingDown;
+  /** Takes note of a change of the placement within the generation. */
+  public void placed() {
+    Assignment next = Assignment.of(state.placement());
+    assignment = next.worksLike(assignment) ? assignment : next;
+  }
+
+  public boolean hasBegun() {
+    return !epochs.isEmpty();
+  }
+
+  /** Returns whether all uncommitted epochs have the placement's members and leaders. */
+  public boolean isSettled() {
+    return epochs.isEmpty() || epochs.getFirst().assignment.version() == assignment.version();
+  }
+
+  /** Returns the members of the placement and of all uncommitted epochs. */
+  public List<Placement.Member> working() {
+    return isSettled()
+        ? assignment.members()
+        : Stream.concat(Stream.of(assignment), epochs.stream().map(epoch -> epoch.assignment))
+            .flatMap(each -> each.members().stream())
+            .distinct()
+            .toList();
   }
 
   /** Returns whether the commit of the last epoch is in the log. */
@@ -158,22 +201,48 @@ public final class EpochDriver {
     };
   }
 
-  /**
-   * Returns the nodes that the next step waits for, each with the nodes that it waits for in turn.
-   */
-  public SortedMap<NodeId, Wait> stragglers() {
-    SortedMap<NodeId, Wait> stragglers = new TreeMap<>();
-    for (NodeId node : commits.copies().inSyncNodes()) {
-      if (!hasStored(node)) {
-        Work work = workers.work(node, generation);
-        stragglers.put(node, work == null ? Wait.NONE : work.waitingFor());
-      }
+  /** Describes what the next step waits for. */
+  public Stalls.Holdup holdup() {
+    List<NodeId> inSync = commits.copies().inSyncNodes();
+    Epoch due = epochs.peekFirst();
+    long overdueNanos = overdueNanos();
+    if (overdueNanos == 0) {
+      return new Stalls.Holdup(0, 0, inSync.size(), new TreeMap<>(), List.of());
     }
-    return stragglers;
+    boolean sealed = due != null && !due.results.isEmpty();
+    Stream<NodeId> late =
+        due == null || sealed
+            ? inSync.stream().filter(node -> !hasStored(node))
+            : due.assignment.members().stream()
+                .filter(member -> result(member, due) == null)
+                .map(Placement.Member::node);
+    SortedMap<NodeId, Wait> stragglers = new TreeMap<>();
+    late.forEach(node -> {
+      Work work = workers.work(node, generation);
+      stragglers.put(node, work == null ? Wait.NONE : work.waitingFor());
+    });
+    List<NodeId> deaf =
+        due == null
+            ? inSync.stream()
+                .filter(node ->
+                    workers.isUp(node) && workers.status(node).placementVersion() < firstVersion)
+                .toList()
+            : sealed ? List.of() : unopened(epochs.stream().skip(1).findFirst().orElseThrow());
+    return new Stalls.Holdup(
+        overdueNanos,
+        due != null && sealed ? Math.min(overdueNanos, clock.nanos() - due.sealedNanos) : 0,
+        inSync.size(),
+        stragglers,
+        deaf);
   }
 
   /** Does whatever is due. */
   public void step() {
+    if (commits.copies().lacksCopies()) {
+      // A copy that is built now would lack the deltas of any epoch that was sealed meanwhile.
+      restartDeadline();
+      return;
+    }
     while (epochs.size() > 1 && tryCommit(epochs.getFirst())) {
       epochs.removeFirst();
     }
@@ -182,7 +251,7 @@ public final class EpochDriver {
     if (epochs.isEmpty() ? allHaveStored() : isTimeToClose(epochs.getLast())) {
       sendBarrier();
     }
-    if (clock.nanos() - resentNanos > tempo.resend().toNanos()) {
+    if (clock.nanos() - resentNanos > tempo().resend().toNanos()) {
       resendBarriers();
     }
   }
@@ -207,7 +276,7 @@ public final class EpochDriver {
     if (lastClosed) {
       return false;
     }
-    if (ageNanos >= Math.max(intervalNanos, tempo.epoch().toNanos() * pacing.stretch())) {
+    if (ageNanos >= Math.max(intervalNanos, tempo().epoch().toNanos() * pacing.stretch())) {
       return inFlight < MAX_IN_FLIGHT;
     }
     return inFlight == 0 && ageNanos >= HURRIED_NANOS && isAwaited(open);
@@ -215,6 +284,8 @@ public final class EpochDriver {
 
   private boolean isAwaited(Epoch open) {
     return planner.isOutdated()
+ || open.assignment.version() != assignment.version()
+ || readers.anyRests()
         || open.planned.catalog().version() != proposed.catalogVersion()
         || open.planned.plan().loads().stream().anyMatch(load -> load.to() > load.from())
         || workers.areWritesWaiting(generation);
@@ -228,13 +299,18 @@ public final class EpochDriver {
       closing.timeMicros = timeMicros;
     }
     long number = (closing == null ? proposed.epoch() : closing.number()) + 1;
-    EpochPlanner.Planned planned = planner.plan(new Stamp(generation, number));
+    EpochPlanner.Planned planned = planner.plan(new Stamp(generation, number), assignment);
     lastClosed = windingDown;
-    ToWorker.Barrier barrier =
-        new ToWorker.Barrier(
-            timeMicros, lastClosed ? planned.plan().withoutEvents() : planned.plan());
-    epochs.add(new Epoch(planned, barrier, clock.nanos()));
-    broadcast.send(state.placement().memberNodes(), barrier);
+    EpochPlan plan = lastClosed ? planned.plan().withoutEvents() : planned.plan();
+    boolean reassigns = closing == null || closing.assignment.version() != assignment.version();
+    Set<NodeId> addressees =
+        new LinkedHashSet<>(closing == null ? List.of() : closing.assignment.memberNodes());
+    if (addressees.addAll(assignment.memberNodes())) {
+      plan = plan.withCatalog(planned.catalog());
+    }
+    ToWorker.Barrier barrier = new ToWorker.Barrier(timeMicros, plan, reassigns ? assignment : null);
+    epochs.add(new Epoch(planned, barrier, assignment, List.copyOf(addressees), clock.nanos()));
+    broadcast.send(addressees, barrier);
     inviteToRehearse(planned);
   }
 
@@ -255,35 +331,43 @@ public final class EpochDriver {
   private void resendBarriers() {
     resentNanos = clock.nanos();
     for (Epoch epoch : epochs) {
-      if (resentNanos - epoch.openedNanos > tempo.resend().toNanos()) {
-        broadcast.send(
-            state.placement().memberNodes().stream()
-                .filter(node -> {
-                  Work work = workers.work(node, generation);
-                  return work != null && work.opened() < epoch.number();
-                })
-                .toList(),
-            epoch.opener);
+      if (resentNanos - epoch.openedNanos > tempo().resend().toNanos()) {
+        broadcast.send(unopened(epoch), epoch.opener);
       }
     }
   }
 
+  /** Returns the workers whose reports show that they lack an epoch's barrier. */
+  private List<NodeId> unopened(Epoch epoch) {
+    return epoch.addressees.stream()
+        .filter(node -> {
+          Work work = workers.work(node, generation);
+          return work != null && work.opened() < epoch.number();
+        })
+        .toList();
+  }
+
+  private Tempo tempo() {
+    return assignment.grid().tempo();
+  }
+
   private boolean tryCommit(Epoch epoch) {
     if (epoch.results.isEmpty()) {
-      List<Placement.Member> members = state.placement().members();
+      List<Placement.Member> members = epoch.assignment.members();
       if (!sealing.allMatch(members, member -> result(member, epoch) != null)) {
         return false;
       }
       epoch.results =
           members.stream().map(member -> requireNonNull(result(member, epoch))).toList();
+      epoch.sealedNanos = clock.nanos();
       pacing.observe(
           epoch.closedNanos,
           clock.nanos(),
           epoch.results.stream().mapToInt(EpochResult::mostEvents).max().orElse(0),
           epoch.planned.plan(),
-          tempo.overhead());
+          tempo().overhead());
     }
-    if (commits.copies().lacksCopies() || !allHaveStored()) {
+    if (!allHaveStored()) {
       return false;
     }
     EpochSummary summary =
@@ -291,11 +375,12 @@ public final class EpochDriver {
     CommittedEpoch next = summary.toCommit(watch, clock.wallMillis());
     commits.commit(proposed.stamp(), next);
     proposed = next;
+    pacing.trailing(next.lagMillis(), tempo(), clock.nanos());
     proposedNanos = clock.nanos();
     // Epochs that queue behind each other only add their fixed cost and their wait.
     // The last quarter of the time, in which copies catch up, can overlap the next epoch's stages.
     long stagesNanos = (proposedNanos - epoch.closedNanos) * 3 / 4;
-    intervalNanos = Math.min(tempo.longestEpoch().toNanos(), (intervalNanos + stagesNanos) / 2);
+    intervalNanos = Math.min(tempo().longestEpoch().toNanos(), (intervalNanos + stagesNanos) / 2);
     summary.readings().forEach(reading -> reportFailure(epoch.planned.catalog(), reading));
     watch.noteObstacles(summary.readings());
     builds.review(epoch.planned.catalog(), next);

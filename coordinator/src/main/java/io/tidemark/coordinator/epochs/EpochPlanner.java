@@ -2,6 +2,9 @@ package io.tidemark.coordinator.epochs;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.Stream;
+import io.tidemark.coordinator.placement.Limits;
+import io.tidemark.protocol.Assignment;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
@@ -43,6 +46,7 @@ final class EpochPlanner {
   private final Workers workers;
   private final SourceWatch watch;
   private final Pacing pacing;
+  private final Readers readers;
   private final Builds builds;
   private final Consumer<LogRecord> log;
   private final TimeCut timeCut = new TimeCut();
@@ -56,6 +60,8 @@ final class EpochPlanner {
   private final Map<RelationId, Long> lastRead = new HashMap<>();
 
   private long catalogVersion = -1;
+ private long reviewedNanos;
+ private List<EpochPlan.Feed> lastFeeds = List.of();
 
   /** A plan, with what the leader needs to commit it. */
   record Planned(EpochPlan plan, Catalog catalog, SortedMap<RelationId, SourceProgress> sources) {}
@@ -66,6 +72,7 @@ final class EpochPlanner {
       Workers workers,
       SourceWatch watch,
       Pacing pacing,
+      Readers readers,
       Builds builds,
       Consumer<LogRecord> log) {
     this.clock = clock;
@@ -73,8 +80,11 @@ final class EpochPlanner {
     this.workers = workers;
     this.watch = watch;
     this.pacing = pacing;
+    this.readers = readers;
     this.builds = builds;
     this.log = log;
+ reviewedNanos = clock.nanos();
+ readers.generationStarted();
   }
 
   /** Returns whether the catalog has changed since the last plan. */
@@ -82,7 +92,7 @@ final class EpochPlanner {
     return catalogVersion != state.history().newestCatalog().version();
   }
 
-  Planned plan(Stamp stamp) {
+  Planned plan(Stamp stamp, Assignment assignment) {
     Catalog catalog = state.history().newestCatalog();
     boolean changed = isOutdated();
     catalogVersion = catalog.version();
@@ -98,14 +108,18 @@ final class EpochPlanner {
         oldest.put(id, oldestUnreadMillis(stamp.generation(), id, progress));
       }
     });
-    pacing.trailing(trailingMillis(oldest), clock.nanos());
+    readers.follow(assignment.members(), sources.keySet());
+    if (clock.nanos() - reviewedNanos >= Limits.REVIEW.toNanos()) {
+      reviewReaders();
+    }
     List<EpochPlan.Load> loads =
         builds.planLoads(catalog, sources, pacing.builds().shardsPerLoad());
     Map<RelationId, Long> horizons = timeCut.horizons(catalog, oldest, clock.wallMillis());
     List<EpochPlan.Feed> feeds =
         sources.keySet().stream()
-            .map(id -> feed(catalog, id, horizons.getOrDefault(id, SourceReader.UNLIMITED)))
+            .map(id -> feed(stamp, catalog, id, horizons.getOrDefault(id, SourceReader.UNLIMITED)))
             .toList();
+    lastFeeds = feeds;
     feeds.stream()
         .filter(EpochPlan.Feed::reading)
         .forEach(feed -> lastRead.put(feed.source(), stamp.epoch()));
@@ -120,15 +134,22 @@ final class EpochPlanner {
         new TreeMap<>(sources));
   }
 
-  /** A backlog that is not known yet counts as a second's. */
-  private long trailingMillis(Map<RelationId, Long> oldestUnreadMillis) {
-    return oldestUnreadMillis.values().stream()
-        .mapToLong(oldest -> oldest == Backlog.UNKNOWN ? 1000 : clock.wallMillis() - oldest)
-        .max()
-        .orElse(0);
+  /** Has partitions move to where there is room, by the work that waited in the last plan. */
+  private void reviewReaders() {
+    reviewedNanos = clock.nanos();
+    for (EpochPlan.Feed feed : lastFeeds) {
+      SourceMonitor.Found found = watch.found(feed.source());
+      if (found != null) {
+        Stream<long[]> starts =
+            Stream.concat(
+                Stream.of(feed.starts()), feed.replays().stream().map(EpochPlan.Replay::starts));
+        readers.weigh(feed.source(), found.ends(), feed.reading() ? starts.toList() : List.of());
+      }
+    }
+    readers.level();
   }
 
-  private EpochPlan.Feed feed(Catalog catalog, RelationId source, long horizonMillis) {
+  private EpochPlan.Feed feed(Stamp stamp, Catalog catalog, RelationId source, long horizonMillis) {
     SourceProgress progress = requireNonNull(sources.get(source));
     List<EpochPlan.Replay> replays =
         builds.replays(catalog, source, progress, pacing.replayBudget(workers.worstStrain()));
@@ -144,6 +165,7 @@ final class EpochPlanner {
     return new EpochPlan.Feed(
         source,
         progress.identity(),
+ readers.assign(source, starts.length, stamp.epoch(), state.history().latest().epoch()),
         starts,
         marks,
         reading,
@@ -217,6 +239,9 @@ final class EpochPlanner {
     long oldest = SourceReader.UNLIMITED;
     boolean unknown = false;
     for (NodeId member : state.placement().memberNodes()) {
+      if (!lastFeeds.isEmpty() && readers.countOf(member) == 0) {
+ continue;
+}
       ToCoordinator.Work work = workers.work(member, generation);
       long reported =
           work == null

@@ -2,6 +2,8 @@ package io.tidemark.coordinator.epochs;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.BuildProgress;
@@ -47,7 +49,9 @@ final class EpochSummary {
         .loads()
         .forEach(load -> builds.put(load.view(), new BuildProgress(load.to(), new TreeMap<>())));
     for (EpochPlan.Feed feed : planned.plan().feeds()) {
-      long[] offsets = offsets(feed, null);
+      SourceProgress before = previous.sources().get(feed.source());
+ long[] earlier = before == null ? new long[0] : before.offsets();
+      long[] offsets = offsets(feed, null, Offsets.later(feed.starts(), earlier));
       SourceProgress known = requireNonNull(planned.sources().get(feed.source()));
       sources.put(
           feed.source(),
@@ -55,19 +59,20 @@ final class EpochSummary {
               feed.identity(),
               known.origins(),
               offsets,
-              marks(feed),
+              marks(feed, offsets),
               completeMillis(feed, offsets, watch),
               known.beganMillis()));
       for (EpochPlan.Replay replay : feed.replays()) {
         requireNonNull(builds.get(replay.view()))
             .offsets()
-            .put(feed.source(), offsets(feed, replay.view()));
+            .put(feed.source(), offsets(feed, replay.view(), Offsets.later(replay.starts(), previous.replayOffsets(replay.view(), feed.source()))));
       }
     }
     return new CommittedEpoch(
         planned.plan().stamp(),
         timeMicros,
         wallMillis,
+ lagMillis(sources, wallMillis),
         planned.catalog().version(),
         sources,
         builds,
@@ -84,9 +89,27 @@ final class EpochSummary {
             reading.source().equals(feed.source()) && Objects.equals(reading.view(), view));
   }
 
-  private long[] offsets(EpochPlan.Feed feed, @Nullable RelationId view) {
+  /** No CPU time would help a source that stands still, so only those that have advanced count. */
+  private long lagMillis(SortedMap<RelationId, SourceProgress> sources, long wallMillis) {
+    long lag = 0;
+    for (Map.Entry<RelationId, SourceProgress> source : sources.entrySet()) {
+      SourceProgress now = source.getValue();
+      SourceProgress before = previous.sources().get(source.getKey());
+      if (before != null
+          && !Arrays.equals(before.offsets(), now.offsets())
+          && Builds.hasPublishedReader(planned.catalog(), source.getKey())) {
+        lag = Math.max(lag, wallMillis - Math.max(now.beganMillis(), now.completeMillis()));
+      }
+    }
+    return lag;
+  }
+
+  /** A partition that rests between two readers stays where it was. */
+  private long[] offsets(EpochPlan.Feed feed, @Nullable RelationId view, long[] unread) {
+    Map<Integer, Long> resting = new TreeMap<>();
+    resting(feed).forEach(partition -> resting.put(partition, unread[partition]));
     return oneForEachPartition(
-        readings(feed, view).map(Reading::offsets),
+        Stream.concat(readings(feed, view).map(Reading::offsets), Stream.of(resting)),
         feed.starts().length,
         "source " + feed.source() + " in " + planned.plan().stamp());
   }
@@ -110,8 +133,21 @@ final class EpochSummary {
     return reported.values().stream().mapToLong(Long::longValue).toArray();
   }
 
-  private int[] marks(EpochPlan.Feed feed) {
+  private static IntStream resting(EpochPlan.Feed feed) {
+    return IntStream.range(0, feed.readers().length)
+        .filter(partition -> feed.readers()[partition] == EpochPlan.Feed.NOBODY);
+  }
+
+  private int[] marks(EpochPlan.Feed feed, long[] offsets) {
     int[] marks = new int[feed.starts().length];
+    SourceProgress before = previous.sources().get(feed.source());
+    resting(feed).forEach(partition ->
+        marks[partition] =
+            before != null
+                    && partition < before.marks().length
+                    && before.offsets()[partition] == offsets[partition]
+                ? before.marks()[partition]
+                : SourceReader.NO_MARK);
     readings(feed, null)
         .forEach(reading -> reading.marks().forEach((partition, mark) -> marks[partition] = mark));
     return marks;

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.protocol.Tempo;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.ToCoordinator.Strain;
 import java.time.Duration;
@@ -13,9 +14,9 @@ public final class Pacing {
   private static final long TARGET_NANOS = Duration.ofMillis(400).toNanos();
 
   /**
-   * So far behind, rate matters more than delay, and long epochs write fewer rows for each event.
+   * So many times behind, rate matters more than delay, and long epochs write fewer rows for each event.
    */
-  private static final long DEEP_BACKLOG_MILLIS = 3000;
+  private static final int DEEP_BACKLOG = 4;
 
   private static final long DEEP_TARGET_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -37,10 +38,10 @@ public final class Pacing {
         : Math.max(TRICKLE_EVENTS, (int) (eventsPerLane * share(worst)));
   }
 
-  /** Takes note of the age of the oldest live event that has not been read. */
-  void trailing(long millis, long nowNanos) {
-    deepBacklog = millis > DEEP_BACKLOG_MILLIS;
-    builds.trailing(millis, nowNanos);
+  /** Takes note of the lag of an epoch that commits. */
+  void trailing(long millis, Tempo tempo, long nowNanos) {
+    deepBacklog = millis > DEEP_BACKLOG * tempo.behindMillis();
+    builds.trailing(tempo.isBehind(millis) ? millis : 0, nowNanos);
   }
 
   /** Returns how many times its normal length an epoch is. */

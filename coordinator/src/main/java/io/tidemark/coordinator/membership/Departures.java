@@ -49,17 +49,11 @@ public final class Departures implements Leavers {
         && !register.voters().contains(node);
   }
 
-  /** Returns whether a node that is stopping leads a shard that another could. */
-  public boolean wantsHandover() {
-    return !register.stopping().isEmpty()
-        && state.placement().shards().stream()
-            .anyMatch(shard -> isStopping(shard.leader()) && staying(shard) > 0);
-  }
-
-  public void answer() {
+  /** Takes the former members whose last epochs have yet to commit. */
+  public void answer(Set<NodeId> finishing) {
     List<NodeId> stopping = register.stopping();
     Set<NodeId> needed = stopping.isEmpty() ? Set.of() : needed();
-    stopping.forEach(node -> tell(node, run -> new ToNode.Leave(run, !needed.contains(node))));
+    stopping.forEach(node -> tell(node, run -> new ToNode.Leave(run, !needed.contains(node) && !finishing.contains(node))));
     for (NodeId node : state.membership().departures().keySet()) {
       if (isGone(node) && !isStopping(node)) {
         tell(node, ToNode.Removed::new);

@@ -12,7 +12,7 @@ import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
-import java.util.Optional;
+import java.util.Set;
 
 /** The leader's care of the nodes that come and go. */
 public final class Steward {
@@ -47,19 +47,11 @@ public final class Steward {
     return departures;
   }
 
-  /** Does whatever is due. */
-  public void check() {
+  /** Does whatever is due, given the former members whose last epochs have yet to commit. */
+  public void check(Set<NodeId> finishing) {
     succession.prepare();
-    departures.answer();
+    departures.answer(finishing);
     register.seek(state.placement().addresses());
-  }
-
-  /** Returns why the generation should end at its next barrier, if somebody waits for that. */
-  public Optional<String> urgentHandover() {
-    if (succession.isDue()) {
-      return Optional.of("the log was to pass to another coordinator");
-    }
-    return departures.wantsHandover() ? Optional.of("a worker is stopping") : Optional.empty();
   }
 
   /** Takes a command, which its gateway repeats until it hears that it has been carried out. */

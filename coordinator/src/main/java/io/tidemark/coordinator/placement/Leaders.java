@@ -17,28 +17,24 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
 
-/** Spreads the lead of shards by nodes' weights and shards' costs, moving as few as it can. */
+/** Spreads the lead of shards by nodes' weights, moving as few as it can. */
 final class Leaders {
   private final List<NodeId> leaders;
   private final List<List<NodeId>> candidates;
   private final ToIntFunction<NodeId> weights;
-  private final IntUnaryOperator costs;
   private final Map<NodeId, Integer> load = new HashMap<>();
   private final SortedMap<NodeId, SortedSet<Integer>> led = new TreeMap<>();
 
   private Leaders(
       List<NodeId> current,
       List<List<NodeId>> candidates,
-      ToIntFunction<NodeId> weights,
-      IntUnaryOperator costs) {
+      ToIntFunction<NodeId> weights) {
     this.leaders = new ArrayList<>(current);
     this.candidates = candidates;
     Map<NodeId, Integer> known = new HashMap<>();
     this.weights = node -> known.computeIfAbsent(node, weights::applyAsInt);
-    this.costs = costs;
     for (int shard = 0; shard < leaders.size(); shard++) {
       assign(shard, leaders.get(shard));
     }
@@ -52,9 +48,8 @@ final class Leaders {
   static List<NodeId> choose(
       List<NodeId> current,
       List<List<NodeId>> candidates,
-      ToIntFunction<NodeId> weights,
-      IntUnaryOperator costs) {
-    Leaders choice = new Leaders(current, candidates, weights, costs);
+      ToIntFunction<NodeId> weights) {
+    Leaders choice = new Leaders(current, candidates, weights);
     boolean moved = true;
     while (moved) {
       moved = choice.moveSingly() || choice.moveInChains();
@@ -65,14 +60,13 @@ final class Leaders {
   private boolean moveSingly() {
     boolean moved = false;
     for (int shard = 0; shard < leaders.size(); shard++) {
-      int cost = costs.applyAsInt(shard);
       NodeId old = leaders.get(shard);
       NodeId best =
           Collections.min(
               candidates.get(shard),
-              Comparator.comparingDouble(node -> level(node, node.equals(old) ? 0 : cost)));
+              Comparator.comparingDouble(node -> level(node, node.equals(old) ? 0 : 1)));
       if (!best.equals(old)
-          && (!candidates.get(shard).contains(old) || level(best, cost) < level(old, 0))) {
+          && (!candidates.get(shard).contains(old) || level(best, 1) < level(old, 0))) {
         move(shard, best);
         moved = true;
       }
@@ -102,8 +96,7 @@ final class Leaders {
     Deque<NodeId> queue = new ArrayDeque<>(List.of(start));
     while (!queue.isEmpty()) {
       for (int shard : led.getOrDefault(queue.remove(), Collections.emptySortedSet())) {
-        for (NodeId next :
-            costs.applyAsInt(shard) == 1 ? candidates.get(shard) : List.<NodeId>of()) {
+        for (NodeId next : candidates.get(shard)) {
           if (!stuck.contains(next) && reachedBy.putIfAbsent(next, shard) == null) {
             if (level(next, 1) < level(start, 0)) {
               for (NodeId to = next; !to.equals(start); ) {
@@ -127,14 +120,14 @@ final class Leaders {
   /** Returns the shard's former leader. */
   private NodeId move(int shard, NodeId to) {
     NodeId from = leaders.set(shard, to);
-    load.merge(from, -costs.applyAsInt(shard), Integer::sum);
+    load.merge(from, -1, Integer::sum);
     requireNonNull(led.get(from)).remove(shard);
     assign(shard, to);
     return from;
   }
 
   private void assign(int shard, NodeId node) {
-    load.merge(node, costs.applyAsInt(shard), Integer::sum);
+    load.merge(node, 1, Integer::sum);
     led.computeIfAbsent(node, _ -> new TreeSet<>()).add(shard);
   }
 }

@@ -1,53 +1,61 @@
 package io.tidemark.coordinator.placement;
 
 import io.tidemark.runtime.Clock;
-import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Keeps a node that held the others up from being relied on again at once. The wait doubles each
- * time that it does so again, or a sick node would stall the cluster over and over.
+ * Keeps something that held the cluster up from being relied on again at once. The wait doubles
+ * each time that it does so again, or a sick node would stall the cluster over and over.
+ *
+ * @param <K> names the offender
  */
-final class Probation {
+public final class Probation<K> {
   private final Clock clock;
   private final long firstNanos;
-  private final long longestNanos;
-  private final Map<NodeId, Term> terms = new HashMap<>();
+  private final Map<K, Term> terms = new HashMap<>();
 
-  private record Term(long incarnation, long endNanos, long lengthNanos) {}
+  private record Term(long endNanos, long lengthNanos) {}
 
-  Probation(Clock clock, Duration first, Duration longest) {
+  public Probation(Clock clock, Duration first) {
     this.clock = clock;
     firstNanos = first.toNanos();
-    longestNanos = longest.toNanos();
   }
 
-  void impose(NodeId node, long incarnation) {
-    Term last = terms.get(node);
-    boolean relapse =
-        last != null
-            && last.incarnation == incarnation
-            && clock.nanos() - last.endNanos < 2 * last.lengthNanos + firstNanos;
-    long length =
-        last != null && relapse ? Math.min(2 * last.lengthNanos, longestNanos) : firstNanos;
-    terms.put(node, new Term(incarnation, clock.nanos() + length, length));
-  }
-
-  void impose(NodeId node, long incarnation, Duration length) {
-    terms.put(node, new Term(incarnation, clock.nanos() + length.toNanos(), length.toNanos()));
-  }
-
-  /** Lets a term that is running stand as it is. */
-  void imposeOnce(NodeId node, long incarnation) {
-    if (!applies(node, incarnation)) {
-      impose(node, incarnation);
+  /** Starts a term, unless one is running. */
+  public void impose(K offender) {
+    long now = clock.nanos();
+    terms.values().removeIf(this::hasLapsed);
+    if (!applies(offender)) {
+      Term last = terms.get(offender);
+      long length =
+          last == null
+              ? firstNanos
+              : Math.min(2 * last.lengthNanos, Limits.LONGEST_PROBATION.toNanos());
+      terms.put(offender, new Term(now + length, length));
     }
   }
 
-  boolean applies(NodeId node, long incarnation) {
-    Term term = terms.get(node);
-    return term != null && term.incarnation == incarnation && clock.nanos() - term.endNanos < 0;
+  public boolean applies(K offender) {
+    return term(offender).isPositive();
+  }
+
+  /** Returns whether the offender has had a term lately, so that the next would be longer. */
+  boolean remembers(K offender) {
+    Term term = terms.get(offender);
+    return term != null && !hasLapsed(term);
+  }
+
+  private boolean hasLapsed(Term term) {
+    return clock.nanos() - term.endNanos >= 2 * term.lengthNanos + firstNanos;
+  }
+
+  /** Returns the whole length of the term that is running, or zero. */
+  Duration term(K offender) {
+    Term term = terms.get(offender);
+    return term != null && clock.nanos() - term.endNanos < 0
+        ? Duration.ofNanos(term.lengthNanos)
+        : Duration.ZERO;
   }
 }

@@ -1,11 +1,13 @@
 package io.tidemark.coordinator.placement;
 
+import java.util.stream.IntStream;
+import java.util.function.Predicate;
+import java.util.ArrayList;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.ToCoordinator.WorkerStatus;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,19 +18,10 @@ import java.util.TreeMap;
 
 /** Decides when copies move to other workers, and which workers may take them. */
 final class Rehoming {
-  /** How long the copies of a failed node wait for it before they are rebuilt elsewhere. */
-  private static final Duration REBUILD_AFTER = Duration.ofSeconds(20);
-
-  /** The same while commits wait for those copies. */
-  private static final Duration URGENT_REBUILD_AFTER = Duration.ofSeconds(3);
-
-  /** Workers that are started together join over a few seconds, and should share one plan. */
-  private static final Duration GATHER = Duration.ofSeconds(2);
-
   private final Clock clock;
   private final Workers workers;
   private final Leavers leavers;
-  private final Balance balance;
+  private final Trust trust;
   private final Map<NodeId, Long> downSinceNanos = new HashMap<>();
   private SortedMap<NodeId, Homes.Site> sites = new TreeMap<>();
   private final Set<NodeId> known = new HashSet<>();
@@ -37,29 +30,24 @@ final class Rehoming {
   /** Homes that are right for the sites. */
   private List<List<NodeId>> settled = List.of();
 
-  Rehoming(Clock clock, Workers workers, Leavers leavers, Balance balance) {
+  Rehoming(Clock clock, Workers workers, Leavers leavers, Trust trust) {
     this.clock = clock;
     this.workers = workers;
     this.leavers = leavers;
-    this.balance = balance;
+    this.trust = trust;
     this.joinedNanos = clock.nanos();
   }
 
   /** Returns the homes that each shard should have now. */
   List<List<NodeId>> homes(Placement placement, CopyIndex copies) {
-    boolean blocked =
-        copies.unsettled().stream()
-            .anyMatch(
-                shard -> placement.shards().get(shard).inSync().size() < placement.minCopies());
-    long patienceNanos = (blocked ? URGENT_REBUILD_AFTER : REBUILD_AFTER).toNanos();
-    downSinceNanos.keySet().removeIf(workers::isUp);
-    boolean awaited = false;
+    downSinceNanos.keySet().removeIf(node -> workers.isUp(node) || workers.isLoading(node));
+    Set<NodeId> awaited = new HashSet<>();
     for (NodeId node : copies.homeNodes()) {
-      awaited |=
-          !workers.isUp(node)
-              && !leavers.isDeparting(node)
-              && clock.nanos() - downSinceNanos.computeIfAbsent(node, _ -> clock.nanos())
-                  < patienceNanos;
+      if (!workers.isUp(node)
+          && !leavers.isDeparting(node)
+          && downNanos(node) < Limits.REBUILD_AFTER.toNanos()) {
+        awaited.add(node);
+      }
     }
     List<NodeId> usable = usable(placement);
     observe(usable);
@@ -67,10 +55,38 @@ final class Rehoming {
         usable.size() < ShardPlacement.COPIES
             && copies.homeNodes().containsAll(usable)
             && copies.homeNodes().size() <= ShardPlacement.COPIES;
-    boolean gathering = !blocked && clock.nanos() - joinedNanos < GATHER.toNanos();
-    return awaited || nowhereElse || gathering || usable.isEmpty()
-        ? copies.homes()
-        : spread(copies.homes(), usable);
+    if (nowhereElse || usable.isEmpty()) {
+      return copies.homes();
+    }
+    boolean gathering = clock.nanos() - joinedNanos < Limits.GATHER.toNanos();
+    return awaited.isEmpty() && !gathering
+        ? spread(copies.homes(), usable)
+        : unblock(placement, copies, usable);
+  }
+
+  /** Rebuilds only the shards for which commits wait. The others can wait for their nodes. */
+  private List<List<NodeId>> unblock(Placement placement, CopyIndex copies, List<NodeId> usable) {
+    Predicate<NodeId> isExpected =
+        node -> workers.isUp(node) || downNanos(node) < Limits.GATHER.toNanos();
+    int[] blocked =
+        copies.unsettled().stream()
+            .filter(number -> {
+              ShardPlacement shard = placement.shards().get(number);
+              return shard.holders().stream().filter(isExpected).count() < placement.minCopies();
+            })
+            .toArray();
+    if (blocked.length == 0) {
+      return copies.homes();
+    }
+    List<List<NodeId>> spread = spread(copies.homes(), usable);
+    List<List<NodeId>> homes = new ArrayList<>(copies.homes());
+    IntStream.of(blocked).forEach(shard -> homes.set(shard, spread.get(shard)));
+    return homes;
+  }
+
+  /** A worker that is loading its copies will be up sooner than they could be rebuilt. */
+  private long downNanos(NodeId node) {
+    return clock.nanos() - downSinceNanos.computeIfAbsent(node, _ -> clock.nanos());
   }
 
   /** Returns whether these homes have been planned with the node in mind. */
@@ -86,10 +102,10 @@ final class Rehoming {
     return settled;
   }
 
-  /** Leaves out the workers that are to go, unless failures have left too few others. */
+  /** Leaves out the workers that are to go or keep holding commits back, unless failures have left too few others. */
   private List<NodeId> usable(Placement placement) {
     List<NodeId> up = workers.up();
-    List<NodeId> staying = up.stream().filter(node -> !leavers.isDeparting(node)).toList();
+    List<NodeId> staying = up.stream().filter(node -> !leavers.isDeparting(node) && trust.probation(node).compareTo(Limits.REBUILD_AFTER) < 0).toList();
     return staying.size() >= placement.shards().getFirst().homes().size()
         ? staying
         : up.stream()
@@ -101,7 +117,7 @@ final class Rehoming {
     SortedMap<NodeId, Homes.Site> now = new TreeMap<>();
     for (NodeId node : usable) {
       WorkerStatus status = workers.status(node);
-      now.put(node, new Homes.Site(status.zone(), status.machine(), balance.copyWeight(node)));
+      now.put(node, new Homes.Site(status.zone(), status.machine(), 100));
       if (known.add(node)) {
         joinedNanos = clock.nanos();
       }

@@ -143,12 +143,27 @@ public final class Workers {
   }
 
   public boolean isUp(NodeId node) {
-    return isHeard(node) && status(node).fault() == null;
+    return isHeard(node) && status(node).fault() == null && !status(node).loading();
   }
 
-  /** Returns how busy a node's lanes or its disk are, whichever is more. A silent one is full. */
-  public double load(NodeId node) {
-    return isUp(node) ? Math.max(status(node).strain().busy(), status(node).strain().syncing()) : 1;
+  /** Returns whether this very life of a worker is up. */
+  public boolean isRunning(Placement.Member member) {
+    return isUp(member.node()) && status(member.node()).incarnation() == member.incarnation();
+  }
+
+  /** Returns whether a worker has started, and is still reading its copies from its disk. */
+  public boolean isLoading(NodeId node) {
+    return isHeard(node) && status(node).loading();
+  }
+
+  /** Returns the workers that wait for their disks nearly all the time, while most others do not. */
+  List<NodeId> slowDisks() {
+    List<NodeId> up = up();
+    Function<NodeId, Double> syncing = node -> status(node).strain().syncing();
+    double usual = up.isEmpty() ? 0 : Weights.median(up.stream().map(syncing).toList());
+    return up.stream()
+        .filter(node -> syncing.apply(node) > Math.max(Limits.SATURATED, 2 * usual))
+        .toList();
   }
 
   /** Returns the worst of each figure over the workers that are up. */

@@ -14,7 +14,7 @@ class BuildPacingTest {
     assertThat(pacing.replayBudget()).isZero();
     assertThat(pacing.shardsPerLoad()).isZero();
 
-    pacing.trailing(100, second(2));
+    pacing.trailing(0, second(2));
     assertThat(pacing.replayBudget()).isPositive();
     assertThat(pacing.shardsPerLoad()).isPositive();
   }

@@ -47,9 +47,9 @@ class HomesTest {
     assertThat(loads(doubled)).hasSize(12).containsOnly(64L);
     assertThat(loads(halved)).hasSize(6).containsOnly(128L);
     List<NodeId> leaders =
-        Leaders.choose(before.stream().map(List::getFirst).toList(), doubled, _ -> 100, _ -> 1);
+        Leaders.choose(before.stream().map(List::getFirst).toList(), doubled, _ -> 100);
     assertThat(loads(List.of(leaders))).hasSize(12).containsOnly(21L, 22L);
-    assertThat(Leaders.choose(leaders, doubled, _ -> 100, _ -> 1)).isEqualTo(leaders);
+    assertThat(Leaders.choose(leaders, doubled, _ -> 100)).isEqualTo(leaders);
     assertThat(moved(before, doubled)).isEqualTo(384);
     assertThat(moved(doubled, halved)).isEqualTo(384);
   }
@@ -71,7 +71,7 @@ class HomesTest {
 
     List<List<NodeId>> homes = fresh(4096, sites);
     List<NodeId> leaders =
-        Leaders.choose(homes.stream().map(List::getFirst).toList(), homes, _ -> 100, _ -> 1);
+        Leaders.choose(homes.stream().map(List::getFirst).toList(), homes, _ -> 100);
 
     assertApart(homes, sites, 3);
     assertThat(loads(homes)).hasSize(1000).containsOnly(12L, 13L);

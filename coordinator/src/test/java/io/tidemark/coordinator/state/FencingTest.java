@@ -85,6 +85,7 @@ class FencingTest {
             stamp,
             0,
             0,
+            0,
             CommittedEpoch.ORIGIN.catalogVersion(),
             Collections.emptySortedMap(),
             Collections.emptySortedMap(),

@@ -2,6 +2,7 @@ package io.tidemark.worker.copies;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.worker.epochs.EpochPipeline;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.ToCoordinator;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * applies those of the others, syncs once for each epoch, and fetches what a copy has missed. It
  * belongs to the control loop.
  */
-public final class Copies {
+public final class Copies implements EpochPipeline.Replicas {
 
   private static final int MAX_EARLY_DELTAS = 24;
 
@@ -48,6 +49,7 @@ public final class Copies {
   private final SortedMap<Integer, Copy> copies = new TreeMap<>();
   private Placement placement;
   private Stamp committed;
+  private Runnable onApplied = () -> {};
 
   /** A copy whose head lies before this has missed deltas. */
   private long dueEpoch;
@@ -86,14 +88,25 @@ public final class Copies {
     }
   }
 
-  public void committed(Stamp stamp) {
+  public void committed(Stamp stamp, boolean behind) {
     if (stamp.epoch() > committed.epoch()) {
       committed = stamp;
-      pace.committed();
+      pace.setBehind(behind);
     }
   }
 
-  /** Ships deltas that this node has sealed. */
+  /** Has a task run whenever deltas of other leaders have been applied. */
+  public void whenApplied(Runnable task) {
+    onApplied = task;
+  }
+
+  @Override
+  public boolean standsAt(int shard, long epoch) {
+    Copy copy = copies.get(shard);
+    return copy != null && copy.isIdle() && copy.applied.epoch() == epoch;
+  }
+
+  @Override
   public void sealed(List<Delta> deltas) {
     SortedMap<NodeId, List<Delta>> byNode = new TreeMap<>();
     for (Delta delta : deltas) {
@@ -262,6 +275,7 @@ public final class Copies {
                       .onControlLoop(() -> {
                         deltas.forEach(delta -> copy(delta.shard()).applied = delta.stamp());
                         syncIfEpochIsWhole();
+ onApplied.run();
                       });
                 }));
   }
@@ -312,13 +326,19 @@ public final class Copies {
   }
 
   private void fetchMissing() {
+    for (TransferPace.Need need : TransferPace.Need.values()) {
+      fetchMissing(need);
+    }
+  }
+
+  private void fetchMissing(TransferPace.Need need) {
     long now = context.clock().nanos();
     for (Copy copy : copies.values()) {
       if (copy.applied.epoch() < dueEpoch
           && copy.isIdle()
           && now - copy.retryNanos >= 0
           && isHolder(copy.shard)
-          && pace.allows(isRepair(copy))) {
+          && need(copy) == need && pace.allows(need)) {
         List<NodeId> senders =
             placement.shards().get(copy.shard).inSync().stream()
                 .filter(node -> !node.equals(context.self()))
@@ -330,10 +350,14 @@ public final class Copies {
     }
   }
 
-  /** Returns whether the shard lacks a copy, or commits wait for this one. */
-  private boolean isRepair(Copy copy) {
+  private TransferPace.Need need(Copy copy) {
     ShardPlacement shard = placement.shards().get(copy.shard);
-    return isInSync(copy) || shard.inSync().size() < shard.homes().size();
+    if (isInSync(copy) || shard.inSync().size() < placement.minCopies()) {
+      return TransferPace.Need.URGENT;
+    }
+    return shard.inSync().size() < shard.homes().size()
+        ? TransferPace.Need.REPAIR
+        : TransferPace.Need.MOVE;
   }
 
   private void fetch(Copy copy, NodeId sender) {
@@ -353,6 +377,7 @@ public final class Copies {
           copy.applied = head;
           applyEarly(List.of(copy));
           fetchMissing();
+ onApplied.run();
         });
   }
 }

@@ -1,65 +1,52 @@
 package io.tidemark.worker.copies;
 
 import io.tidemark.runtime.Clock;
-import java.time.Duration;
 
 /**
- * Decides how many copies are fetched at once. A repair goes at full speed. A move can wait, so it
- * goes alone, and rests longer the more commits have slowed down.
+ * Decides how many copies a worker fetches at once. Sending a copy takes CPU time from a worker
+ * that leads, so while ingest is behind, only copies that commits wait for go at full speed.
  */
 final class TransferPace {
-  private static final int REPAIRS = 6;
+  private static final int FULL_SPEED = 6;
 
-  /** Commits that come this far apart show that the cluster has little time to spare. */
-  private static final long SLOW_COMMIT_NANOS = Duration.ofMillis(500).toNanos();
-
-  private static final int REST_WHILE_SLOW = 3;
-  private static final long LONGEST_REST_NANOS = Duration.ofSeconds(5).toNanos();
+  /** Why a copy is fetched, most pressing first. */
+  enum Need {
+    /** Commits wait for it. */
+    URGENT,
+    /** Its shard has fewer copies than it should. */
+    REPAIR,
+    /** It replaces a copy that is in sync. */
+    MOVE
+  }
 
   private final Clock clock;
   private int running;
+  private boolean behind;
   private long restUntilNanos;
-  private long committedNanos;
-  private long slowNanos;
 
   TransferPace(Clock clock) {
     this.clock = clock;
-    committedNanos = clock.nanos();
-    restUntilNanos = committedNanos;
-    slowNanos = committedNanos;
+    restUntilNanos = clock.nanos();
   }
 
-  /** Takes note of a new commit. */
-  void committed() {
-    noteDelay();
-    committedNanos = clock.nanos();
+  void setBehind(boolean now) {
+    behind = now;
   }
 
-  boolean allows(boolean repair) {
-    return repair ? running < REPAIRS : running == 0 && clock.nanos() - restUntilNanos >= 0;
+  boolean allows(Need need) {
+    if (need == Need.URGENT || (need == Need.REPAIR && !behind)) {
+      return running < FULL_SPEED;
+    }
+    return running == 0 && (!behind || clock.nanos() - restUntilNanos >= 0);
   }
 
-  /** Counts a transfer, and returns what to run when it has ended. */
+  /** Counts a transfer, and returns what to run when it has ended. A rest is as long as it took. */
   Runnable start() {
     running++;
     long startNanos = clock.nanos();
     return () -> {
       running--;
-      noteDelay();
-      long now = clock.nanos();
-      if (slowNanos - startNanos > 0) {
-        restUntilNanos =
-            now
-                + Math.min(
-                    LONGEST_REST_NANOS,
-                    REST_WHILE_SLOW * Math.max(now - startNanos, SLOW_COMMIT_NANOS / 2));
-      }
+      restUntilNanos = 2 * clock.nanos() - startNanos;
     };
-  }
-
-  private void noteDelay() {
-    if (clock.nanos() - committedNanos > SLOW_COMMIT_NANOS) {
-      slowNanos = clock.nanos();
-    }
   }
 }

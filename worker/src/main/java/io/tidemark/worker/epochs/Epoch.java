@@ -1,5 +1,6 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.worker.exchange.Exchange;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
@@ -12,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class Epoch {
   final EpochPlan plan;
   final Program program;
+  final Duties duties;
+  final Exchange exchange;
+
+  /** The shards that another worker led in the epoch before. */
+  int[] inherited = {};
 
   final List<EpochResult.Reading> readings = new ArrayList<>();
   final List<ViewError> errors = new ArrayList<>();
@@ -28,10 +34,11 @@ final class Epoch {
   /** How many lanes have yet to finish that stage. */
   int lanesBusy;
 
-  Epoch(EpochPlan plan, Program program, int lanes) {
+  Epoch(EpochPlan plan, Program program, Duties duties, Exchange exchange, int lanes) {
     this.plan = plan;
     this.program = program;
-
+    this.duties = duties;
+    this.exchange = exchange;
     this.lanesBusy = lanes;
   }
 

@@ -2,6 +2,11 @@ package io.tidemark.worker.epochs;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.ArrayList;
+import io.tidemark.plan.Catalog;
+import io.tidemark.protocol.Assignment;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
@@ -13,13 +18,10 @@ import io.tidemark.query.ShardRequests;
 import io.tidemark.storage.Delta;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
-import io.tidemark.types.Stamp;
 import io.tidemark.worker.DataMessage;
 import io.tidemark.worker.Tenure;
 import io.tidemark.worker.WorkerContext;
 import io.tidemark.worker.exchange.Exchange;
-import io.tidemark.worker.exchange.Routes;
-import io.tidemark.worker.sources.Share;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -33,47 +35,59 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A member's part in the epochs of one generation. Sources run ahead by a few epochs; shards go
+ * A worker's part in the epochs of one generation. Sources run ahead by a few epochs; shards go
  * through one epoch at a time, stage by stage, each stage once every member's barrier for the one
- * before is in. It belongs to the control loop.
+ * before is in. At any barrier the worker can gain or lose shards, and become or cease to be a
+ * member. It belongs to the control loop.
  */
 public final class EpochPipeline {
   private final WorkerContext context;
-  private final Placement placement;
-  private final Consumer<List<Delta>> onSealed;
-  private final List<Routes.Hop> hops;
-  private final int[] ledShards;
+  private final long generation;
+  private final int shards;
+  private final long incarnation;
+  private final Replicas replicas;
   private final List<SourcePump> pumps;
   private final WriteSequencer writes;
-  private final ShardHeat heat;
   private final Map<Long, ToWorker.Barrier> earlyBarriers = new HashMap<>();
-  private final Map<Long, Exchange> exchanges = new HashMap<>();
+  private final Map<Long, List<Consumer<Exchange>>> earlyRows = new HashMap<>();
 
-  /** Those that are not sealed yet, oldest first. The last is open. */
+  /** Those that are not sealed yet, oldest first. */
   private final Deque<Epoch> epochs = new ArrayDeque<>();
 
   private final Deque<EpochResult> uncommitted = new ArrayDeque<>();
+
+  /** The epoch that no barrier has closed yet. Null while this worker is no member. */
+  private @Nullable Epoch open;
+
+  /** The newest epoch whose barrier this worker has acted on. */
   private long opened;
 
-  /** Starts to wait for barriers. The shards that this node leads must stand at the base. */
+  /** This worker's copies of shards. */
+  public interface Replicas {
+    /** Ships deltas that this worker has sealed. */
+    void sealed(List<Delta> deltas);
+
+    /** Returns whether a copy's head is this epoch, and nothing else is about to change it. */
+    boolean standsAt(int shard, long epoch);
+  }
+
+  /** Starts to wait for a barrier that makes this life of the worker a member. */
   public EpochPipeline(
       WorkerContext context,
       Placement placement,
+      long incarnation,
       ShardRequests requests,
-      Consumer<List<Delta>> onSealed) {
+      Replicas replicas) {
     this.context = context;
-    this.placement = placement;
-    this.onSealed = onSealed;
-    hops = Routes.of(placement, context.self());
-    ledShards = IntStream.range(0, placement.shards().size()).filter(this::leads).toArray();
-    heat = new ShardHeat(ledShards);
+    this.incarnation = incarnation;
+    this.replicas = replicas;
+    generation = placement.generation();
+    shards = placement.shards().size();
     int lanes = context.lanes().size();
-    Share share = new Share(placement.members(), context.self());
     SourcePump.Listener listener = new SourceOutput();
     pumps =
         IntStream.range(0, lanes)
-            .mapToObj(
-                lane -> new SourcePump(context, lane, share, placement.grid().tempo(), listener))
+            .mapToObj(lane -> new SourcePump(context, lane, listener))
             .toList();
     writes = new WriteSequencer(context.network(), requests);
     opened = placement.base().epoch();
@@ -83,26 +97,40 @@ public final class EpochPipeline {
     if (barrier.next().stamp().epoch() > opened) {
       earlyBarriers.put(barrier.next().stamp().epoch(), barrier);
     }
-    for (ToWorker.Barrier due = earlyBarriers.remove(opened + 1);
-        due != null;
-        due = earlyBarriers.remove(opened + 1)) {
+    for (ToWorker.Barrier due = takeDueBarrier(); due != null; due = takeDueBarrier()) {
       open(due);
     }
   }
 
   public void receive(NodeId sender, DataMessage.Exchanged message) {
-    exchange(message.stamp()).receive(sender, message);
+    long number = message.stamp().epoch();
+    if (number > opened) {
+      // Only the epoch's barrier says where its rows go.
+      earlyRows
+          .computeIfAbsent(number, _ -> new ArrayList<>())
+          .add(exchange -> exchange.receive(sender, message));
+      return;
+    }
+    for (Epoch epoch : epochs) {
+      if (epoch.stamp().epoch() == number) {
+        epoch.exchange.receive(sender, message);
+      }
+    }
     advance();
   }
 
+  /** Takes a write for the shard of users' tables, which this worker leads or is about to. */
   public void receive(NodeId gateway, ShardRequest.Write write) {
-    if (leads(Dataflow.SINGLETON_SHARD)) {
-      boolean first = !writes.hasWaiting();
-      writes.offer(gateway, write);
-      if (first) {
-        context.statusChanged().run();
-      }
+    boolean first = !writes.hasWaiting();
+    writes.offer(gateway, write);
+    if (first) {
+      context.statusChanged().run();
     }
+  }
+
+  /** Forgets the writes that wait, since their gateways now send them to another worker. */
+  public void dropWaitingWrites() {
+    writes.dropWaiting();
   }
 
   public void committed(long epoch) {
@@ -119,9 +147,9 @@ public final class EpochPipeline {
     ToCoordinator.Wait waitingFor =
         !uncommitted.isEmpty()
             ? ToCoordinator.Wait.forDeltas(awaitedLeaders)
-            : oldest == null || oldest.lanesBusy > 0
-                ? ToCoordinator.Wait.NONE
-                : exchange(oldest.stamp()).awaited(oldest.stage);
+            : oldest == null
+                ? ToCoordinator.Wait.forDeltas(awaitedLeaders)
+                : awaited(oldest, awaitedLeaders);
     SortedMap<RelationId, Long> oldestUnread = new TreeMap<>();
     List<SortedMap<RelationId, Long>> byLane =
         pumps.stream().map(SourcePump::oldestUnreadMillis).toList();
@@ -129,17 +157,29 @@ public final class EpochPipeline {
         lane -> lane.forEach((source, millis) -> oldestUnread.merge(source, millis, Math::min)));
     byLane.forEach(lane -> oldestUnread.keySet().retainAll(lane.keySet()));
     return new ToCoordinator.Work(
-        placement.generation(),
+        generation,
         opened,
         List.copyOf(uncommitted),
         waitingFor,
         oldestUnread,
         writes.hasWaiting(),
-        heat.hotShards(),
+        open == null ? Collections.emptySortedMap() : open.duties.heat().hotShards(),
         activity(waitingFor.nodes(), owedStep));
   }
 
+  private static ToCoordinator.Wait awaited(Epoch epoch, List<NodeId> awaitedLeaders) {
+    if (epoch.lanesBusy > 0) {
+      return ToCoordinator.Wait.NONE;
+    }
+    return epoch.exchange.isComplete(epoch.stage)
+        ? ToCoordinator.Wait.forDeltas(awaitedLeaders)
+        : epoch.exchange.awaited(epoch.stage);
+  }
+
   private ToCoordinator.Activity activity(List<NodeId> waitingFor, @Nullable String owedStep) {
+    if (uncommitted.isEmpty() && epochs.isEmpty()) {
+      return new ToCoordinator.Activity("following");
+    }
     if (!uncommitted.isEmpty()) {
       return new ToCoordinator.Activity(
           waitingFor.isEmpty()
@@ -155,48 +195,87 @@ public final class EpochPipeline {
         : oldest.run.activity();
   }
 
-  private boolean leads(int shard) {
-    return placement.shards().get(shard).leader().equals(context.self());
+  /** A member takes barriers in order. Any other worker waits for one that makes it a member. */
+  private ToWorker.@Nullable Barrier takeDueBarrier() {
+    if (open != null) {
+      return earlyBarriers.remove(opened + 1);
+    }
+    return earlyBarriers.values().stream()
+        .filter(barrier -> barrier.next().catalog() != null && position(barrier.assignment()) >= 0)
+        .min(Comparator.comparingLong(barrier -> barrier.next().stamp().epoch()))
+        .map(barrier -> earlyBarriers.remove(barrier.next().stamp().epoch()))
+        .orElse(null);
   }
 
-  private Exchange exchange(Stamp stamp) {
-    return exchanges.computeIfAbsent(
-        stamp.epoch(), _ -> new Exchange(context.network(), hops, stamp));
+  private int position(@Nullable Assignment assignment) {
+    return assignment == null ? -1 : assignment.positionOf(context.self(), incarnation);
   }
 
   private void open(ToWorker.Barrier barrier) {
     EpochPlan plan = barrier.next();
-    Epoch closing = epochs.peekLast();
+    Assignment assignment = barrier.assignment();
+    Epoch closing = open;
     if (closing != null) {
       closing.timeMicros = barrier.timeMicros();
     }
-    Program program =
-        plan.catalog() == null
-            ? requireNonNull(closing).program
-            : new Program(plan.catalog(), placement.shards().size(), pumps.size());
-    Epoch epoch = new Epoch(plan, program, pumps.size());
-    epochs.add(epoch);
     opened = plan.stamp().epoch();
+    earlyBarriers.keySet().removeIf(number -> number <= opened);
+    int member = position(assignment);
+    if (assignment != null && member < 0) {
+      open = null;
+      pumps.forEach(pump -> pump.stop(plan.stamp()));
+      return;
+    }
+    Duties duties =
+        assignment == null ? requireNonNull(closing).duties : Duties.of(assignment, member);
+    Epoch epoch =
+        new Epoch(
+            plan,
+            program(plan.catalog()),
+            duties,
+            new Exchange(context.network(), duties.hops(), plan.stamp()),
+            pumps.size());
+    if (assignment != null) {
+      epoch.inherited =
+          IntStream.of(duties.shards())
+              .filter(shard -> closing == null || !closing.duties.leads(shard))
+              .toArray();
+    }
+    epochs.add(epoch);
+    open = epoch;
     pumps.forEach(pump -> pump.turn(epoch));
+    Objects.requireNonNullElse(earlyRows.remove(opened), List.<Consumer<Exchange>>of())
+        .forEach(delivery -> delivery.accept(epoch.exchange));
+  }
+
+  private Program program(@Nullable Catalog catalog) {
+    return catalog == null || (open != null && open.program.catalog().version() == catalog.version())
+        ? requireNonNull(open).program
+        : new Program(catalog, shards, pumps.size());
+  }
+
+  /** Returns whether the former leaders' last deltas have been applied here. */
+  private boolean hasInherited(Epoch epoch) {
+    return IntStream.of(epoch.inherited)
+        .allMatch(shard -> replicas.standsAt(shard, epoch.stamp().epoch() - 1));
   }
 
   /** Starts the oldest epoch's next stage if all its input is here. */
-  private void advance() {
+  public void advance() {
     Epoch epoch = epochs.peekFirst();
-    if (epoch == null || epoch.lanesBusy > 0 || !exchange(epoch.stamp()).isComplete(epoch.stage)) {
+    if (epoch == null
+        || epoch.lanesBusy > 0
+        || !epoch.exchange.isComplete(epoch.stage)
+        || (epoch.stage == 0 && !hasInherited(epoch))) {
       return;
     }
     epoch.stage++;
 
-    Map<Integer, List<byte[]>> parcels = exchange(epoch.stamp()).take(epoch.stage);
-    heat.observe(parcels);
+    Map<Integer, List<byte[]>> parcels = epoch.exchange.take(epoch.stage);
+    epoch.duties.heat().observe(parcels);
     StageRun run =
         new StageRun(
-            context,
-            epoch,
-            ledShards,
-            parcels,
-            epoch.stage == 1 ? writes.take(epoch.stamp().epoch()) : null);
+            context, epoch, epoch.duties.shards(), parcels, epoch.stage == 1 ? writesFor(epoch) : null);
     epoch.run = run;
 
     epoch.lanesBusy = pumps.size();
@@ -208,16 +287,20 @@ public final class EpochPipeline {
           tenure.contained(() -> {
             StageRun.LaneResult made = run.work(lane);
             tenure.onControlLoop(() -> {
-              onSealed.accept(made.deltas());
+              replicas.sealed(made.deltas());
               finishLane(epoch, made.output());
             });
           }));
     }
   }
 
+  private WriteSequencer.@Nullable Turn writesFor(Epoch epoch) {
+    return epoch.duties.leads(Dataflow.SINGLETON_SHARD) ? writes.take(epoch.stamp().epoch()) : null;
+  }
+
   private void collect(Epoch epoch, Dataflow.Output output) {
     if (!output.parcels().isEmpty()) {
-      exchange(epoch.stamp()).add(epoch.stage, output.parcels());
+      epoch.exchange.add(epoch.stage, output.parcels());
     }
     epoch.errors.addAll(output.errors());
   }
@@ -229,11 +312,10 @@ public final class EpochPipeline {
       return;
     }
     if (epoch.stage < epoch.program.plan().lastStage()) {
-      exchange(epoch.stamp()).finish(epoch.stage);
+      epoch.exchange.finish(epoch.stage);
       return;
     }
     epochs.removeFirst();
-    exchanges.remove(epoch.stamp().epoch());
     uncommitted.add(epoch.result());
     context.statusChanged().run();
     advance();
@@ -243,7 +325,7 @@ public final class EpochPipeline {
     @Override
     public void produced(Epoch epoch, Dataflow.Output output) {
       collect(epoch, output);
-      exchange(epoch.stamp()).flush(0);
+      epoch.exchange.flush(0);
     }
 
     @Override

@@ -6,12 +6,9 @@ import io.tidemark.connectors.Connectors;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.protocol.EpochPlan;
-import io.tidemark.protocol.Placement;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
-import io.tidemark.types.NodeId;
 import io.tidemark.worker.sources.Intake;
-import io.tidemark.worker.sources.Share;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,12 +48,11 @@ public final class Rehearsal {
   }
 
   /** Starts on a plan that has its catalog. */
-  public void start(EpochPlan plan, NodeId self) {
+  public void start(EpochPlan plan) {
     loop.execute(() ->
         attempt(() -> {
           Program program = new Program(requireNonNull(plan.catalog()), 1, 1);
-          Share everything = new Share(List.of(new Placement.Member(self, 0, 1)), self);
-          intake.open(plan, program.catalog(), program.plan()::columnsRead, everything);
+          intake.open(plan, program.catalog(), program.plan()::columnsRead, _ -> true);
           step(
               program,
               new Dataflow.EpochContext(clock.wallMillis() * 1000, program.backfill(plan)));

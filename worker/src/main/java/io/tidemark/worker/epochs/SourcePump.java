@@ -2,16 +2,14 @@ package io.tidemark.worker.epochs;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.worker.sources.Intake;
 import io.tidemark.dataflow.Dataflow;
-import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
-import io.tidemark.protocol.Tempo;
+import io.tidemark.types.Stamp;
 import io.tidemark.storage.Store;
 import io.tidemark.types.RelationId;
 import io.tidemark.worker.Lane;
 import io.tidemark.worker.WorkerContext;
-import io.tidemark.worker.sources.Intake;
-import io.tidemark.worker.sources.Share;
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
@@ -42,8 +40,6 @@ final class SourcePump {
   private final WorkerContext context;
   private final int index;
   private final Lane lane;
-  private final Share share;
-  private final Tempo tempo;
   private final Listener listener;
 
   /** Whether a step is in the lane's queue. */
@@ -64,46 +60,55 @@ final class SourcePump {
         Epoch epoch, Dataflow.Output output, List<EpochResult.Reading> readings, int events);
   }
 
-  SourcePump(WorkerContext context, int index, Share share, Tempo tempo, Listener listener) {
-    this.tempo = tempo;
+  SourcePump(WorkerContext context, int index, Listener listener) {
     this.context = context;
     this.lane = context.lanes().get(index);
     this.index = index;
-    this.share = share;
     this.listener = listener;
   }
 
   /** Ends the open epoch, if there is one, and goes on with the next. */
   void turn(Epoch next) {
     // Events that wait in a broker for their fetch to fill would miss the barrier, by an epoch.
-    long lastCallNanos = context.clock().nanos() + tempo.epoch().minus(LAST_FETCH).toNanos();
+    long lastCallNanos =
+        context.clock().nanos() + next.duties.tempo().epoch().minus(LAST_FETCH).toNanos();
     runOnLane(() -> {
       Epoch closing = open;
       lane.intake()
           .turnTo(
               next.stamp(),
               intake -> {
-                intake.open(
-                    next.plan, next.program.catalog(), next.program.plan()::columnsRead, share);
+                intake.open(next.plan, next.program.catalog(), next.program.plan()::columnsRead, reader -> reader == next.duties.member());
                 intake.aimAt(lastCallNanos);
               });
       if (closing == null) {
         generation = next.stamp().generation();
         lane.intake().onArrival(index, this::wake);
       } else {
-        Dataflow.Output output = closing.program.forSources(index).flush();
-        List<EpochResult.Reading> readings = lane.intake().takeReadings(closing.stamp());
-        int read = events;
-        context
-            .tenure()
-            .onControlLoop(() -> listener.reachedBarrier(closing, output, readings, read));
+        finish(closing);
       }
       open = next;
       events = 0;
       flushedBytes = 0;
-      maxEpochBytes = roomInMemory() * membersPerReader(next.plan);
+      maxEpochBytes = roomInMemory() * membersPerReader(next);
       wake();
     });
+  }
+
+  /** Ends the open epoch, which is this worker's last as a member. */
+  void stop(Stamp next) {
+    runOnLane(() -> {
+      lane.intake().turnTo(next, Intake::clear);
+      finish(requireNonNull(open));
+      open = null;
+    });
+  }
+
+  private void finish(Epoch closing) {
+    Dataflow.Output output = closing.program.forSources(index).flush();
+    List<EpochResult.Reading> readings = lane.intake().takeReadings(closing.stamp());
+    int read = events;
+    context.tenure().onControlLoop(() -> listener.reachedBarrier(closing, output, readings, read));
   }
 
   /** Safe from any thread. */
@@ -119,9 +124,9 @@ final class SourcePump {
   }
 
   /** Where members outnumber partitions, a reader also fills the room of those that read none. */
-  private int membersPerReader(EpochPlan plan) {
-    int partitions = plan.feeds().stream().mapToInt(feed -> feed.starts().length).sum();
-    return Math.clamp(share.members() / Math.max(1, partitions), 1, MOST_MEMBERS_PER_READER);
+  private int membersPerReader(Epoch epoch) {
+    int partitions = epoch.plan.feeds().stream().mapToInt(feed -> feed.starts().length).sum();
+    return Math.clamp(epoch.duties.members() / Math.max(1, partitions), 1, MOST_MEMBERS_PER_READER);
   }
 
   private void runOnLane(Runnable task) {
@@ -137,9 +142,9 @@ final class SourcePump {
 
   private void step() {
     awake.set(false);
-    Epoch epoch = requireNonNull(open);
-    Intake intake = lane.intake().enter(epoch.stamp());
-    if (intake == null) {
+    Epoch epoch = open;
+    Intake intake = epoch == null ? null : lane.intake().enter(epoch.stamp());
+    if (epoch == null || intake == null) {
       return;
     }
     Dataflow dataflow = epoch.program.forSources(index);
@@ -159,7 +164,7 @@ final class SourcePump {
       wake();
     } else if (polled && !timerSet) {
       timerSet = true;
-      context.tenure().runLater(lane.loop(), tempo.idle(), this::onTimer);
+      context.tenure().runLater(lane.loop(), epoch.duties.tempo().idle(), this::onTimer);
     }
   }
 

@@ -73,6 +73,12 @@ final class WriteSequencer {
     return !queue.isEmpty();
   }
 
+  void dropWaiting() {
+    queue.forEach(queued -> unanswered.remove(queued.key()));
+    queue = new ArrayList<>();
+    queuedBytes = 0;
+  }
+
   /** Gives the waiting writes to an epoch, or returns null if there are none. */
   @Nullable Turn take(long epoch) {
     if (queue.isEmpty()) {

@@ -2,7 +2,7 @@ package io.tidemark.worker.exchange;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.Assignment;
 import io.tidemark.types.NodeId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,7 +14,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * One member's ways to the shards' leaders, in one generation. In a small cluster that is one hop.
+ * One member's ways to the shards' leaders, under one assignment. In a small cluster that is one hop.
  * In a grid, rows go along the sender's column to the leader's group, and then within that group.
  */
 public final class Routes {
@@ -32,22 +32,22 @@ public final class Routes {
    */
   public record Hop(Circle own, List<Circle> heard, int[] receiverByShard) {}
 
-  public static List<Hop> of(Placement placement, NodeId self) {
-    if (placement.grid().isDirect()) {
-      Circle all = new Circle(placement.memberNodes(), placement.memberNodes(), null);
-      return List.of(lastHop(placement, all));
+  public static List<Hop> of(Assignment assignment, NodeId self) {
+    if (assignment.grid().isDirect()) {
+      Circle all = new Circle(assignment.memberNodes(), assignment.memberNodes(), null);
+      return List.of(lastHop(assignment, all));
     }
-    Set<NodeId> members = new HashSet<>(placement.memberNodes());
+    Set<NodeId> members = new HashSet<>(assignment.memberNodes());
     List<Group> groups =
-        placement.grid().groups().stream()
+        assignment.grid().groups().stream()
             .map(seats -> new Group(seats, seats.stream().filter(members::contains).toList()))
             .filter(group -> !group.present.isEmpty())
             .toList();
     List<NodeId> own =
         groups.stream().map(Group::present).filter(g -> g.contains(self)).findFirst().orElseThrow();
     return List.of(
-        columnHop(placement, groups, members, self),
-        lastHop(placement, new Circle(own, own, own.getLast())));
+        columnHop(assignment, groups, members, self),
+        lastHop(assignment, new Circle(own, own, own.getLast())));
   }
 
   private record Group(List<NodeId> seats, List<NodeId> present) {
@@ -64,7 +64,7 @@ public final class Routes {
   }
 
   private static Hop columnHop(
-      Placement placement, List<Group> groups, Set<NodeId> members, NodeId self) {
+      Assignment assignment, List<Group> groups, Set<NodeId> members, NodeId self) {
     int smallest = groups.stream().mapToInt(group -> group.seats.size()).min().orElseThrow();
     int width = Math.max(2, smallest / SEATS_PER_RELAY);
     List<Circle> columns = new ArrayList<>();
@@ -94,17 +94,17 @@ public final class Routes {
     return new Hop(
         columns.stream().filter(circle -> circle.senders().contains(self)).findAny().orElseThrow(),
         columns.stream().filter(circle -> circle.receivers().contains(self)).toList(),
-        byShard(placement, leader -> requireNonNull(groupOf.get(leader))));
+        byShard(assignment, leader -> requireNonNull(groupOf.get(leader))));
   }
 
-  private static Hop lastHop(Placement placement, Circle circle) {
+  private static Hop lastHop(Assignment assignment, Circle circle) {
     Map<NodeId, Integer> positions = new HashMap<>();
     circle.receivers().forEach(node -> positions.put(node, positions.size()));
     return new Hop(
-        circle, List.of(circle), byShard(placement, leader -> positions.getOrDefault(leader, -1)));
+        circle, List.of(circle), byShard(assignment, leader -> positions.getOrDefault(leader, -1)));
   }
 
-  private static int[] byShard(Placement placement, Function<NodeId, Integer> byLeader) {
-    return placement.shards().stream().mapToInt(shard -> byLeader.apply(shard.leader())).toArray();
+  private static int[] byShard(Assignment assignment, Function<NodeId, Integer> byLeader) {
+    return IntStream.range(0, assignment.leaders().length).map(shard -> byLeader.apply(assignment.leader(shard))).toArray();
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.worker.sources;
 
+import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
@@ -46,14 +48,17 @@ public final class Intake {
     this.clock = clock;
   }
 
-  /** Prepares for an epoch. The first of a generation takes all readers back to the commit. */
+  /** Prepares for an epoch. The first of a generation takes all readers back to the commit.
+ *
+ * @param isOwn picks this worker among the {@linkplain EpochPlan.Feed#readers readers}
+ */
   public void open(
-      EpochPlan plan, Catalog catalog, Function<RelationId, BitSet> columnsRead, Share share) {
+      EpochPlan plan, Catalog catalog, Function<RelationId, BitSet> columnsRead, IntPredicate isOwn) {
     boolean rewinds = plan.stamp().generation() != generation;
     generation = plan.stamp().generation();
     retain(plan.feeds().stream().map(EpochPlan.Feed::source).collect(Collectors.toSet()));
     for (EpochPlan.Feed feed : plan.feeds()) {
-      int[] partitions = share.partitions(feed.source(), feed.starts().length);
+      int[] partitions = IntStream.range(0, feed.readers().length).filter(partition -> isOwn.test(feed.readers()[partition])).toArray();
       sources
           .computeIfAbsent(
               feed.source(),

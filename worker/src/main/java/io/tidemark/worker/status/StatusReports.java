@@ -1,13 +1,11 @@
 package io.tidemark.worker.status;
 
 import io.tidemark.protocol.Placement;
-import io.tidemark.protocol.Placement.Member;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import io.tidemark.storage.Store;
 import io.tidemark.storage.Usage;
-import io.tidemark.types.NodeId;
 import io.tidemark.worker.Utilisation;
 import io.tidemark.worker.Worker;
 import java.time.Duration;
@@ -28,15 +26,13 @@ public final class StatusReports {
   private final Uplink uplink;
   private final Worker.Settings settings;
   private final Utilisation utilisation;
-  private final Supplier<@Nullable Standing> standing;
+  private final Supplier<Standing> standing;
   private Duration heartbeat = WAITING;
   private long sequence;
   private long sentNanos;
-  private @Nullable Member fullMember;
 
   /** What a worker knows of itself, as {@link ToCoordinator.WorkerStatus} describes it. */
   public record Standing(
-      NodeId node,
       long incarnation,
       @Nullable Store store,
       @Nullable String fault,
@@ -45,14 +41,13 @@ public final class StatusReports {
       List<ToCoordinator.Holding> durable,
       ToCoordinator.Work work) {}
 
-  /** The worker's standing is null until it has tried its disk. */
   public StatusReports(
       Clock clock,
       Loop control,
       Uplink uplink,
       Worker.Settings settings,
       Utilisation utilisation,
-      Supplier<@Nullable Standing> standing) {
+      Supplier<Standing> standing) {
     this.clock = clock;
     this.control = control;
     this.uplink = uplink;
@@ -86,9 +81,6 @@ public final class StatusReports {
   private void send(boolean news) {
     sentNanos = clock.nanos();
     Standing now = standing.get();
-    if (now == null) {
-      return;
-    }
     Placement placement = now.placement();
     heartbeat = placement.version() == 0 ? WAITING : placement.grid().tempo().heartbeat();
     uplink.send(
@@ -101,19 +93,11 @@ public final class StatusReports {
             now.fault(),
             strain(now.store()),
             now.cold(),
-            isNewcomer(now),
+            now.store() == null && now.fault() == null,
             placement.version(),
             now.durable(),
             now.work()),
         news);
-  }
-
-  private boolean isNewcomer(Standing now) {
-    Member full = new Member(now.node(), now.incarnation(), Member.FULL_WEIGHT);
-    if (!full.equals(fullMember) && now.placement().members().contains(full)) {
-      fullMember = full;
-    }
-    return !full.equals(fullMember);
   }
 
   private ToCoordinator.Strain strain(@Nullable Store store) {

@@ -1,0 +1,254 @@
+package io.tidemark.coordinator.epochs;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.coordinator.placement.Limits;
+import io.tidemark.coordinator.placement.Probation;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.Placement.Member;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says which member reads each partition, so that the events that wait for a member match its
+ * weight. Only the commit tells where a reader has stopped. So a partition that moves rests, with no
+ * reader, until the last epoch in which it was read has committed. It outlives generations, so that
+ * a recovery moves only the partitions of the members that are gone.
+ */
+public final class Readers {
+  /** A partition's recent arrivals fade by this factor at each review. */
+  private static final double FADING = 0.7;
+
+  private final SortedMap<RelationId, List<Partition>> sources = new TreeMap<>();
+  private final Probation<Access> avoided;
+
+  /** In an order that spreads ties over machines, and that every leader arrives at. */
+  private Map<NodeId, Load> loads = Map.of();
+
+  private List<Member> members = List.of();
+
+  private record Access(RelationId source, NodeId node) {}
+
+  private static final class Partition {
+    final RelationId source;
+    @Nullable NodeId wanted;
+    @Nullable NodeId reader;
+    long lastReadEpoch;
+    long end = -1;
+    double arrivals;
+    double cost = Limits.TRIVIAL_EVENTS;
+
+    Partition(RelationId source) {
+      this.source = source;
+    }
+  }
+
+  private static final class Load {
+    final Member member;
+    final int position;
+    final List<Partition> partitions = new ArrayList<>();
+    double cost;
+
+    Load(Member member, int position) {
+      this.member = member;
+      this.position = position;
+    }
+
+    double level(double added) {
+      return (cost + added) / member.weight();
+    }
+
+    double share(RelationId source) {
+      return partitions.stream()
+              .filter(partition -> partition.source.equals(source))
+              .mapToDouble(partition -> partition.cost)
+              .sum()
+          / member.weight();
+    }
+
+    void add(Partition partition) {
+      partition.wanted = member.node();
+      partitions.add(partition);
+      cost += partition.cost;
+    }
+  }
+
+  public Readers(Clock clock) {
+    avoided = new Probation<>(clock, Limits.REBUILD_AFTER);
+  }
+
+  /** Lets every partition have any reader at once, since all go back to the commit. */
+  void generationStarted() {
+    partitions().forEach(partition -> partition.lastReadEpoch = 0);
+  }
+
+  /** Follows the members and the sources of the next epoch. */
+  void follow(List<Member> next, Collection<RelationId> kept) {
+    if (sources.keySet().retainAll(kept) || !next.equals(members)) {
+      members = next;
+      recount();
+    }
+  }
+
+  /**
+   * Returns an epoch's {@linkplain EpochPlan.Feed#readers readers} of a source.
+   *
+   * @param committedEpoch the epoch whose offsets the plan gives to new readers
+   */
+  int[] assign(RelationId source, int count, long epoch, long committedEpoch) {
+    List<Partition> partitions = sources.computeIfAbsent(source, _ -> new ArrayList<>());
+    while (partitions.size() < count) {
+      partitions.add(new Partition(source));
+    }
+    partitions.stream()
+        .filter(partition -> partition.wanted == null)
+        .sorted(Comparator.comparingDouble(partition -> -partition.cost))
+        .forEachOrdered(partition -> emptiest(partition).add(partition));
+    int[] readers = new int[count];
+    for (int i = 0; i < count; i++) {
+      Partition partition = partitions.get(i);
+      NodeId wanted = requireNonNull(partition.wanted);
+      boolean reads = wanted.equals(partition.reader) || partition.lastReadEpoch <= committedEpoch;
+      partition.reader = reads ? wanted : null;
+      partition.lastReadEpoch = reads ? epoch : partition.lastReadEpoch;
+      readers[i] = reads ? requireNonNull(loads.get(wanted)).position : EpochPlan.Feed.NOBODY;
+    }
+    return readers;
+  }
+
+  /** Returns whether a partition waits for the next plan to give it its reader. */
+  boolean anyRests() {
+    return partitions().anyMatch(partition -> partition.reader == null);
+  }
+
+  /** Takes a source's partitions from a member that cannot read them, for a while. */
+  void avoid(RelationId source, NodeId node) {
+    avoided.impose(new Access(source, node));
+    recount();
+  }
+
+  /**
+   * Notes how much work waits in each partition of a source, once for each review.
+   *
+   * @param ends where the partitions end
+   * @param starts where each of the source's readers, live or replaying, stands
+   */
+  void weigh(RelationId source, long[] ends, List<long[]> starts) {
+    List<Partition> partitions = sources.getOrDefault(source, List.of());
+    for (int i = 0; i < Math.min(ends.length, partitions.size()); i++) {
+      Partition partition = partitions.get(i);
+      // What a reader takes in would make a slow one look lightly loaded.
+      partition.arrivals =
+          FADING * partition.arrivals
+              + (partition.end < 0 ? 0 : Math.max(0, ends[i] - partition.end));
+      partition.end = ends[i];
+      partition.cost = Limits.TRIVIAL_EVENTS + (starts.isEmpty() ? 0 : partition.arrivals);
+      for (long[] offsets : starts) {
+        partition.cost += i < offsets.length ? Math.max(0, ends[i] - offsets[i]) : 0;
+      }
+    }
+  }
+
+  /** Moves a few partitions from the fullest members to the emptiest. */
+  void level() {
+    recount();
+    double fairCost = loads.values().stream().mapToDouble(load -> load.cost).average().orElse(0);
+    List<Load> givers = new ArrayList<>(loads.values());
+    givers.removeIf(load -> load.partitions.isEmpty());
+    long movesLeft = Math.ceilDiv(partitions().count(), Limits.MOVED_ONE_IN);
+    while (movesLeft > 0 && !givers.isEmpty()) {
+      Load from = givers.stream().max(Comparator.comparingDouble(load -> load.level(0))).orElseThrow();
+      if (relieve(from, fairCost)) {
+        movesLeft--;
+      } else {
+        givers.remove(from);
+      }
+    }
+  }
+
+  /** Returns how many partitions a member reads, or is about to. */
+  public int countOf(NodeId node) {
+    Load load = loads.get(node);
+    return load == null ? 0 : load.partitions.size();
+  }
+
+  private boolean relieve(Load from, double fairCost) {
+    Partition best = null;
+    Load bestTo = from;
+    double bestExcess = Double.NEGATIVE_INFINITY;
+    for (Partition partition : from.partitions) {
+      // A hot partition fills any member, and would be passed round and round. Its member gives
+      // up its other work first.
+      if (partition.cost > fairCost && from.member.weight() > Limits.WEIGHT_STEP) {
+        continue;
+      }
+      Load to = emptiest(partition);
+      if (from.level(0) > Limits.UNEQUAL * to.level(0)
+          && to.level(partition.cost) < from.level(-partition.cost / 2)) {
+        double excess = from.share(partition.source) - to.share(partition.source);
+        if (excess > bestExcess) {
+          best = partition;
+          bestTo = to;
+          bestExcess = excess;
+        }
+      }
+    }
+    if (best != null) {
+      from.partitions.remove(best);
+      from.cost -= best.cost;
+      bestTo.add(best);
+    }
+    return best != null;
+  }
+
+  /** Prefers members that can read the source. If none can, the fault lies elsewhere. */
+  private Load emptiest(Partition partition) {
+    return loads.values().stream()
+        .min(
+            Comparator.<Load, Boolean>comparing(load -> isAvoided(partition, load))
+                .thenComparingDouble(load -> load.level(partition.cost)))
+        .orElseThrow();
+  }
+
+  private boolean isAvoided(Partition partition, Load load) {
+    return avoided.applies(new Access(partition.source, load.member.node()));
+  }
+
+  private void recount() {
+    List<Load> all = new ArrayList<>();
+    members.forEach(member -> all.add(new Load(member, all.size())));
+    Map<NodeId, Long> ranks = new HashMap<>();
+    members.forEach(member ->
+        ranks.put(member.node(), new SplittableRandom(member.node().name().hashCode()).nextLong()));
+    all.sort(Comparator.comparing(load -> requireNonNull(ranks.get(load.member.node()))));
+    loads = new LinkedHashMap<>();
+    all.forEach(load -> loads.put(load.member.node(), load));
+    partitions()
+        .forEach(partition -> {
+          Load load = loads.get(partition.wanted);
+          if (load == null
+              || (isAvoided(partition, load) && !isAvoided(partition, emptiest(partition)))) {
+            partition.wanted = null;
+          } else {
+            load.add(partition);
+          }
+        });
+  }
+
+  private Stream<Partition> partitions() {
+    return sources.values().stream().flatMap(List::stream);
+  }
+}

@@ -1,0 +1,131 @@
+package io.tidemark.coordinator.placement;
+
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.Placement.Member;
+import io.tidemark.protocol.ShardPlacement;
+import io.tidemark.types.NodeId;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Decides which shards change their leaders: at once where they must, or else a few at a time. */
+final class LeadMoves {
+  private final Workers workers;
+  private final Leavers leavers;
+  private final Trust trust;
+  private final Weights weights;
+
+  /** The inputs for which the last search found nothing to move. */
+  private List<Object> levelFor = List.of();
+
+  LeadMoves(Workers workers, Leavers leavers, Trust trust, Weights weights) {
+    this.workers = workers;
+    this.leavers = leavers;
+    this.trust = trust;
+    this.weights = weights;
+  }
+
+  /**
+   * Returns the trusted workers that are fit to lead: members, and those that have all their copies
+   * and have warmed up. When all are cold alike, as after a power cut, that is not held against any.
+   */
+  Set<NodeId> ready(Placement placement, List<ShardPlacement> shards) {
+    List<NodeId> trusted = workers.up().stream().filter(trust::isTrusted).toList();
+    Set<NodeId> ready = new HashSet<>(trusted);
+    if (trusted.stream().anyMatch(node -> !workers.status(node).cold())) {
+      ready.removeIf(node -> workers.status(node).cold());
+    }
+    Set<NodeId> holding = new HashSet<>();
+    for (ShardPlacement shard : shards) {
+      holding.addAll(shard.inSync());
+      shard.homes().stream().filter(node -> !shard.inSync().contains(node)).forEach(ready::remove);
+    }
+    ready.retainAll(holding);
+    for (Member member : placement.members()) {
+      if (trust.isTrusted(member.node()) && workers.isRunning(member)) {
+        ready.add(member.node());
+      }
+    }
+    return ready;
+  }
+
+  /**
+   * Replaces the leaders that are not among their shard's best copies, and no others.
+   *
+   * @param canLead which workers could take a lead at all
+   */
+  List<ShardPlacement> replaceUnfit(
+      List<ShardPlacement> shards, Set<NodeId> ready, Predicate<NodeId> canLead) {
+    List<List<NodeId>> candidates = new ArrayList<>();
+    for (ShardPlacement shard : shards) {
+      List<NodeId> fit = fit(shard, ready, canLead);
+      candidates.add(fit.contains(shard.leader()) ? List.of(shard.leader()) : atHome(shard, fit));
+    }
+    return led(shards, Leaders.choose(leaders(shards), candidates, weights::of), shards.size());
+  }
+
+  /** Takes one step towards leads that match the weights and lie at their shards' homes. */
+  List<ShardPlacement> level(Placement placement, Set<NodeId> ready, Predicate<NodeId> canLead) {
+    List<ShardPlacement> shards = placement.shards();
+    Map<NodeId, Integer> weighed =
+        ready.stream().filter(canLead).collect(Collectors.toMap(node -> node, weights::of));
+    List<Object> inputs = List.of(placement.version(), weighed);
+    if (inputs.equals(levelFor)) {
+      return shards;
+    }
+    List<List<NodeId>> candidates =
+        shards.stream().map(shard -> atHome(shard, fit(shard, ready, canLead))).toList();
+    List<ShardPlacement> next =
+        led(
+            shards,
+            Leaders.choose(leaders(shards), candidates, weights::of),
+            Math.ceilDiv(shards.size(), Limits.MOVED_ONE_IN));
+    levelFor = next.equals(shards) ? inputs : List.of();
+    return next;
+  }
+
+  /** Returns the shard's copies in sync, less those that are a worse choice than another. */
+  private List<NodeId> fit(ShardPlacement shard, Set<NodeId> ready, Predicate<NodeId> canLead) {
+    List<NodeId> fit =
+        shard.inSync().stream()
+            .filter(node -> node.equals(shard.leader()) || canLead.test(node))
+            .toList();
+    fit = prefer(fit, node -> !leavers.isStopping(node));
+    fit = prefer(fit, trust::isTrusted);
+    return prefer(fit, ready::contains);
+  }
+
+  /** A shard that has moved to newcomers only may keep its leader until one has a full weight. */
+  private List<NodeId> atHome(ShardPlacement shard, List<NodeId> fit) {
+    boolean leaderMayStay =
+        !leavers.isDeparting(shard.leader())
+            && shard.homes().stream().allMatch(home -> weights.of(home) < Member.FULL_WEIGHT);
+    return prefer(
+        fit,
+        node -> shard.homes().contains(node) || (leaderMayStay && node.equals(shard.leader())));
+  }
+
+  private static List<ShardPlacement> led(
+      List<ShardPlacement> shards, List<NodeId> leaders, int mostMoves) {
+    List<ShardPlacement> next = new ArrayList<>(shards);
+    IntStream.range(0, shards.size())
+        .filter(shard -> !leaders.get(shard).equals(shards.get(shard).leader()))
+        .limit(mostMoves)
+        .forEach(shard -> next.set(shard, shards.get(shard).withLeader(leaders.get(shard))));
+    return next;
+  }
+
+  private static List<NodeId> leaders(List<ShardPlacement> shards) {
+    return shards.stream().map(ShardPlacement::leader).toList();
+  }
+
+  private static List<NodeId> prefer(List<NodeId> nodes, Predicate<NodeId> wish) {
+    List<NodeId> preferred = nodes.stream().filter(wish).toList();
+    return preferred.isEmpty() ? nodes : preferred;
+  }
+}
