@@ -2,9 +2,6 @@ package io.tidemark.client;
 
 import static java.util.Objects.requireNonNull;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.tidemark.protocol.Placement;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.DataflowPlan;
 import io.tidemark.plan.Relation;
@@ -13,6 +10,7 @@ import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.NodeVerb;
 import io.tidemark.protocol.Outcome;
+import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.Roster;
 import io.tidemark.protocol.ShardRequest;
@@ -30,11 +28,13 @@ import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway's connection to the cluster. */
 public final class ClusterClient implements Cluster {
@@ -360,7 +360,10 @@ public final class ClusterClient implements Cluster {
   private void feedChanged() {
     visibility.check();
     Placement placement = feed.placement();
-    NodeId leader = placement.shards().isEmpty() ? null : placement.shards().get(Dataflow.SINGLETON_SHARD).leader();
+    NodeId leader =
+        placement.shards().isEmpty()
+            ? null
+            : placement.shards().get(Dataflow.SINGLETON_SHARD).leader();
     if (placement.generation() != generation || !Objects.equals(leader, sequencer)) {
       generation = placement.generation();
       sequencer = leader;

@@ -74,7 +74,7 @@ final class Herald {
     long patienceNanos = (state.placement().grid().isDirect() ? 1 : 4) * resendNanos();
     if (status.placementVersion() < dueVersion
         && status.fault() == null
- && !status.loading()
+        && !status.loading()
         && (told == null || clock.nanos() - told > patienceNanos)) {
       toldNanos.put(worker, clock.nanos());
       behindByVersion

@@ -1,20 +1,18 @@
 package io.tidemark.coordinator;
 
-import java.util.HashSet;
-import io.tidemark.coordinator.placement.Limits;
-import io.tidemark.coordinator.placement.Stalls;
-import io.tidemark.coordinator.epochs.Readers;
-import io.tidemark.protocol.Tempo;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.epochs.BuildMeter;
 import io.tidemark.coordinator.epochs.EpochDriver;
 import io.tidemark.coordinator.epochs.Pacing;
+import io.tidemark.coordinator.epochs.Readers;
 import io.tidemark.coordinator.epochs.Resumptions;
 import io.tidemark.coordinator.epochs.SourceWatch;
 import io.tidemark.coordinator.membership.Register;
 import io.tidemark.coordinator.membership.Steward;
 import io.tidemark.coordinator.placement.CopyIndex;
+import io.tidemark.coordinator.placement.Limits;
+import io.tidemark.coordinator.placement.Stalls;
 import io.tidemark.coordinator.placement.Supervisor;
 import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.ClusterState;
@@ -24,12 +22,14 @@ import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Origin;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
+import io.tidemark.protocol.Tempo;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,8 @@ import org.slf4j.LoggerFactory;
  *   <li>{@code Placing}, while a placement is on its way into the log. No commit may be decided by
  *       copies that it is about to replace. A new generation then starts {@code Running}, and any
  *       other change goes back to the phase before.
- *   <li>{@code Running}, which commits epochs and moves work. A failure leads to {@code Recovering}.
+ *   <li>{@code Running}, which commits epochs and moves work. A failure leads to {@code
+ *       Recovering}.
  *   <li>{@code Abdicating}, which commits the open epoch before the log passes to other
  *       coordinators. If that fails, it goes on to {@code Recovering} with nothing to undo.
  * </ul>
@@ -132,8 +133,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     checkedNanos = startedNanos - checkNanos();
     grownNanos = startedNanos;
     reviewedNanos = startedNanos;
- readers = new Readers(clock);
- stalls = new Stalls(clock);
+    readers = new Readers(clock);
+    stalls = new Stalls(clock);
     proposed = origin.map(Origin::epoch).orElse(state.history().latest()).stamp();
     gateways.inherit(state.history());
     watch.follow(state.history().newestCatalog());

@@ -166,7 +166,7 @@ final class Reporter {
     } else if (leavers.isDeparting(node)) {
       state = inSync + missing > 0 ? "draining" : "drained";
     } else if (workers.isLoading(node)) {
- detail = "it is loading its copies";
+      detail = "it is loading its copies";
     } else if (workers.isHeard(node) && !workers.isUp(node)) {
       state = "faulty";
       detail = workers.status(node).fault();

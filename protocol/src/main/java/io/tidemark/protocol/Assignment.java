@@ -1,7 +1,7 @@
 package io.tidemark.protocol;
 
-import java.util.Arrays;
 import io.tidemark.types.NodeId;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -13,7 +13,8 @@ import java.util.SortedMap;
  *
  * @param timeMicros never falls, so it stays ahead after a clock that jumped has come back
  * @param wallMillis the leader's time of day at the commit, to compare the sources' progress with
- * @param lagMillis how far the published views trail the sources that this epoch read from, by the leader's clock alone. {@link Tempo#isBehind} judges it.
+ * @param lagMillis how far the published views trail the sources that this epoch read from, by the
+ *     leader's clock alone. {@link Tempo#isBehind} judges it.
  */
 public record CommittedEpoch(
     Stamp stamp,

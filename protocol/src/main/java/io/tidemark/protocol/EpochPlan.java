@@ -26,7 +26,8 @@ public record EpochPlan(
   /**
    * One source.
    *
-   * @param readers for each partition, the position of its reader among the members, or {@link #NOBODY}
+   * @param readers for each partition, the position of its reader among the members, or {@link
+   *     #NOBODY}
    * @param starts for each partition, the offset to go on from unless the reader is further
    * @param marks those of the starts; partitions past its end have none
    * @param reading false while the source is paused, has failed, or has no view
@@ -44,9 +45,9 @@ public record EpochPlan(
       long horizonMillis,
       long deletesSinceMillis,
       List<Replay> replays) {
- /** The reader of a partition that rests on its way from one member to another. */
- public static final int NOBODY = -1;
-}
+    /** The reader of a partition that rests on its way from one member to another. */
+    public static final int NOBODY = -1;
+  }
 
   /**
    * A new view reads a source for itself, from these offsets, until it meets the live reader.

@@ -19,7 +19,7 @@ public record Origin(int shards, CommittedEpoch epoch, Catalog catalog) {
             new Stamp(Stamp.ORIGIN.generation(), epoch.epoch()),
             epoch.timeMicros(),
             epoch.wallMillis(),
-0,
+            0,
             published.version(),
             epoch.sources(),
             Collections.emptySortedMap(),

@@ -21,8 +21,8 @@ public record ShardPlacement(NodeId leader, List<NodeId> homes, List<NodeId> inS
   }
 
   public ShardPlacement withLeader(NodeId node) {
- return new ShardPlacement(node, homes, inSync);
-}
+    return new ShardPlacement(node, homes, inSync);
+  }
 
   public ShardPlacement withInSync(List<NodeId> nodes) {
     return new ShardPlacement(leader, homes, nodes);

@@ -1,6 +1,5 @@
 package io.tidemark.protocol;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
@@ -8,6 +7,7 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.List;
 import java.util.SortedSet;
+import org.jspecify.annotations.Nullable;
 
 /** Messages from the leading coordinator to workers, and those that relay them and the reports. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -38,9 +38,11 @@ public sealed interface ToWorker {
    * Ends the open epoch, unless this is a generation's first barrier, and opens the next.
    *
    * @param timeMicros the timestamp of the epoch that ends
-   * @param assignment who works in the next epoch, or null if that stays as it is. If it has a new member, the plan has its catalog.
+   * @param assignment who works in the next epoch, or null if that stays as it is. If it has a new
+   *     member, the plan has its catalog.
    */
-  record Barrier(long timeMicros, EpochPlan next, @Nullable Assignment assignment) implements ToWorker {}
+  record Barrier(long timeMicros, EpochPlan next, @Nullable Assignment assignment)
+      implements ToWorker {}
 
   /**
    * The latest commit, and what must stay readable.

@@ -51,7 +51,7 @@ class SourcesTest {
           Math.min(oldestUnread(offsets, "cheques"), START_MILLIS + 600_000)
               - oldestUnread(offsets, "wires"));
       assertThat(simulation.now()).isLessThan(Duration.ofMinutes(11));
-      simulation.runFor(Duration.ofMillis(200));
+      simulation.runFor(Duration.ofMillis(100));
     }
     assertThat(leads)
         .hasSizeGreaterThan(20)

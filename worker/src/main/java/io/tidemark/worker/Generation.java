@@ -75,7 +75,9 @@ final class Generation {
                 tenure()
                     .onControlLoop(() -> {
                       if (--lanesLeft[0] == 0) {
-                        tenure().afterSync(context.store(), () -> start(incarnation, member, onBaseMissing));
+                        tenure()
+                            .afterSync(
+                                context.store(), () -> start(incarnation, member, onBaseMissing));
                       }
                     });
               });
@@ -88,8 +90,8 @@ final class Generation {
       copies.place(next);
     }
     if (pipeline != null && !leads(Dataflow.SINGLETON_SHARD)) {
- pipeline.dropWaitingWrites();
-}
+      pipeline.dropWaitingWrites();
+    }
   }
 
   void receive(ToWorker.Barrier barrier) {

@@ -2,16 +2,14 @@ package io.tidemark.coordinator.epochs;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.Stream;
-import java.util.LinkedHashSet;
-import io.tidemark.coordinator.placement.Stalls;
-import io.tidemark.protocol.Assignment;
 import io.tidemark.coordinator.Broadcast;
 import io.tidemark.coordinator.placement.CopyIndex;
+import io.tidemark.coordinator.placement.Stalls;
 import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.LogRecord;
 import io.tidemark.plan.Catalog;
+import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
@@ -29,10 +27,12 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,8 +61,8 @@ public final class EpochDriver {
   private final Readers readers;
   private final long generation;
 
- /** The version of the placement that began the generation. */
- private final long firstVersion;
+  /** The version of the placement that began the generation. */
+  private final long firstVersion;
 
   /** Oldest first. The last is open, and the others wait for their commit. */
   private final Deque<Epoch> epochs = new ArrayDeque<>();
@@ -92,20 +92,25 @@ public final class EpochDriver {
     final ToWorker.Barrier opener;
     final Assignment assignment;
 
- /** Its members, and those of the epoch that its barrier closes. */
- final List<NodeId> addressees;
+    /** Its members, and those of the epoch that its barrier closes. */
+    final List<NodeId> addressees;
 
     final long openedNanos;
     long closedNanos;
- long sealedNanos;
+    long sealedNanos;
     long timeMicros;
 
     /** Empty until all members have sealed it. */
     List<EpochResult> results = List.of();
 
-    Epoch(EpochPlanner.Planned planned, ToWorker.Barrier opener, Assignment assignment, List<NodeId> addressees, long openedNanos) {
- this.assignment = assignment;
- this.addressees = addressees;
+    Epoch(
+        EpochPlanner.Planned planned,
+        ToWorker.Barrier opener,
+        Assignment assignment,
+        List<NodeId> addressees,
+        long openedNanos) {
+      this.assignment = assignment;
+      this.addressees = addressees;
       this.planned = planned;
       this.opener = opener;
       this.openedNanos = openedNanos;
@@ -128,15 +133,16 @@ public final class EpochDriver {
     this.clock = platform.clock();
     this.broadcast = broadcast;
     assignment = Assignment.of(state.placement());
- firstVersion = assignment.version();
- this.readers = readers;
+    firstVersion = assignment.version();
+    this.readers = readers;
     this.state = state;
     this.workers = workers;
     this.watch = watch;
     this.pacing = pacing;
     this.commits = commits;
     builds = new Builds(clock, state, watch, commits::append);
-    planner = new EpochPlanner(clock, state, workers, watch, pacing, readers, builds, commits::append);
+    planner =
+        new EpochPlanner(clock, state, workers, watch, pacing, readers, builds, commits::append);
     generation = state.placement().generation();
     proposed = state.history().latest();
     timeMicros = proposed.timeMicros();
@@ -284,8 +290,8 @@ public final class EpochDriver {
 
   private boolean isAwaited(Epoch open) {
     return planner.isOutdated()
- || open.assignment.version() != assignment.version()
- || readers.anyRests()
+        || open.assignment.version() != assignment.version()
+        || readers.anyRests()
         || open.planned.catalog().version() != proposed.catalogVersion()
         || open.planned.plan().loads().stream().anyMatch(load -> load.to() > load.from())
         || workers.areWritesWaiting(generation);
@@ -308,7 +314,8 @@ public final class EpochDriver {
     if (addressees.addAll(assignment.memberNodes())) {
       plan = plan.withCatalog(planned.catalog());
     }
-    ToWorker.Barrier barrier = new ToWorker.Barrier(timeMicros, plan, reassigns ? assignment : null);
+    ToWorker.Barrier barrier =
+        new ToWorker.Barrier(timeMicros, plan, reassigns ? assignment : null);
     epochs.add(new Epoch(planned, barrier, assignment, List.copyOf(addressees), clock.nanos()));
     broadcast.send(addressees, barrier);
     inviteToRehearse(planned);

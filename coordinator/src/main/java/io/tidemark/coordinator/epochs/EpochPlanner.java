@@ -2,18 +2,17 @@ package io.tidemark.coordinator.epochs;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.Stream;
-import io.tidemark.coordinator.placement.Limits;
-import io.tidemark.protocol.Assignment;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
+import io.tidemark.coordinator.placement.Limits;
 import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.LogRecord;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
+import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.ToCoordinator;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Decides what each epoch of one generation reads. */
 final class EpochPlanner {
@@ -60,8 +60,8 @@ final class EpochPlanner {
   private final Map<RelationId, Long> lastRead = new HashMap<>();
 
   private long catalogVersion = -1;
- private long reviewedNanos;
- private List<EpochPlan.Feed> lastFeeds = List.of();
+  private long reviewedNanos;
+  private List<EpochPlan.Feed> lastFeeds = List.of();
 
   /** A plan, with what the leader needs to commit it. */
   record Planned(EpochPlan plan, Catalog catalog, SortedMap<RelationId, SourceProgress> sources) {}
@@ -83,8 +83,8 @@ final class EpochPlanner {
     this.readers = readers;
     this.builds = builds;
     this.log = log;
- reviewedNanos = clock.nanos();
- readers.generationStarted();
+    reviewedNanos = clock.nanos();
+    readers.generationStarted();
   }
 
   /** Returns whether the catalog has changed since the last plan. */
@@ -165,7 +165,7 @@ final class EpochPlanner {
     return new EpochPlan.Feed(
         source,
         progress.identity(),
- readers.assign(source, starts.length, stamp.epoch(), state.history().latest().epoch()),
+        readers.assign(source, starts.length, stamp.epoch(), state.history().latest().epoch()),
         starts,
         marks,
         reading,
@@ -240,8 +240,8 @@ final class EpochPlanner {
     boolean unknown = false;
     for (NodeId member : state.placement().memberNodes()) {
       if (!lastFeeds.isEmpty() && readers.countOf(member) == 0) {
- continue;
-}
+        continue;
+      }
       ToCoordinator.Work work = workers.work(member, generation);
       long reported =
           work == null

@@ -2,8 +2,6 @@ package io.tidemark.coordinator.epochs;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.BuildProgress;
@@ -14,12 +12,14 @@ import io.tidemark.protocol.EpochResult.Reading;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,7 @@ final class EpochSummary {
         .forEach(load -> builds.put(load.view(), new BuildProgress(load.to(), new TreeMap<>())));
     for (EpochPlan.Feed feed : planned.plan().feeds()) {
       SourceProgress before = previous.sources().get(feed.source());
- long[] earlier = before == null ? new long[0] : before.offsets();
+      long[] earlier = before == null ? new long[0] : before.offsets();
       long[] offsets = offsets(feed, null, Offsets.later(feed.starts(), earlier));
       SourceProgress known = requireNonNull(planned.sources().get(feed.source()));
       sources.put(
@@ -65,14 +65,20 @@ final class EpochSummary {
       for (EpochPlan.Replay replay : feed.replays()) {
         requireNonNull(builds.get(replay.view()))
             .offsets()
-            .put(feed.source(), offsets(feed, replay.view(), Offsets.later(replay.starts(), previous.replayOffsets(replay.view(), feed.source()))));
+            .put(
+                feed.source(),
+                offsets(
+                    feed,
+                    replay.view(),
+                    Offsets.later(
+                        replay.starts(), previous.replayOffsets(replay.view(), feed.source()))));
       }
     }
     return new CommittedEpoch(
         planned.plan().stamp(),
         timeMicros,
         wallMillis,
- lagMillis(sources, wallMillis),
+        lagMillis(sources, wallMillis),
         planned.catalog().version(),
         sources,
         builds,
@@ -141,13 +147,14 @@ final class EpochSummary {
   private int[] marks(EpochPlan.Feed feed, long[] offsets) {
     int[] marks = new int[feed.starts().length];
     SourceProgress before = previous.sources().get(feed.source());
-    resting(feed).forEach(partition ->
-        marks[partition] =
-            before != null
-                    && partition < before.marks().length
-                    && before.offsets()[partition] == offsets[partition]
-                ? before.marks()[partition]
-                : SourceReader.NO_MARK);
+    resting(feed)
+        .forEach(partition ->
+            marks[partition] =
+                before != null
+                        && partition < before.marks().length
+                        && before.offsets()[partition] == offsets[partition]
+                    ? before.marks()[partition]
+                    : SourceReader.NO_MARK);
     readings(feed, null)
         .forEach(reading -> reading.marks().forEach((partition, mark) -> marks[partition] = mark));
     return marks;

@@ -1,7 +1,7 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.protocol.Tempo;
 import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.Tempo;
 import io.tidemark.protocol.ToCoordinator.Strain;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -14,7 +14,8 @@ public final class Pacing {
   private static final long TARGET_NANOS = Duration.ofMillis(400).toNanos();
 
   /**
-   * So many times behind, rate matters more than delay, and long epochs write fewer rows for each event.
+   * So many times behind, rate matters more than delay, and long epochs write fewer rows for each
+   * event.
    */
   private static final int DEEP_BACKLOG = 4;
 

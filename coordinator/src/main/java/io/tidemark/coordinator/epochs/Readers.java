@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says which member reads each partition, so that the events that wait for a member match its
- * weight. Only the commit tells where a reader has stopped. So a partition that moves rests, with no
- * reader, until the last epoch in which it was read has committed. It outlives generations, so that
- * a recovery moves only the partitions of the members that are gone.
+ * weight. Only the commit tells where a reader has stopped. So a partition that moves rests, with
+ * no reader, until the last epoch in which it was read has committed. It outlives generations, so
+ * that a recovery moves only the partitions of the members that are gone.
  */
 public final class Readers {
   /** A partition's recent arrivals fade by this factor at each review. */
@@ -170,7 +170,8 @@ public final class Readers {
     givers.removeIf(load -> load.partitions.isEmpty());
     long movesLeft = Math.ceilDiv(partitions().count(), Limits.MOVED_ONE_IN);
     while (movesLeft > 0 && !givers.isEmpty()) {
-      Load from = givers.stream().max(Comparator.comparingDouble(load -> load.level(0))).orElseThrow();
+      Load from =
+          givers.stream().max(Comparator.comparingDouble(load -> load.level(0))).orElseThrow();
       if (relieve(from, fairCost)) {
         movesLeft--;
       } else {

@@ -53,7 +53,10 @@ public final class Departures implements Leavers {
   public void answer(Set<NodeId> finishing) {
     List<NodeId> stopping = register.stopping();
     Set<NodeId> needed = stopping.isEmpty() ? Set.of() : needed();
-    stopping.forEach(node -> tell(node, run -> new ToNode.Leave(run, !needed.contains(node) && !finishing.contains(node))));
+    stopping.forEach(node ->
+        tell(
+            node,
+            run -> new ToNode.Leave(run, !needed.contains(node) && !finishing.contains(node))));
     for (NodeId node : state.membership().departures().keySet()) {
       if (isGone(node) && !isStopping(node)) {
         tell(node, ToNode.Removed::new);

@@ -32,7 +32,8 @@ final class LeadMoves {
 
   /**
    * Returns the trusted workers that are fit to lead: members, and those that have all their copies
-   * and have warmed up. When all are cold alike, as after a power cut, that is not held against any.
+   * and have warmed up. When all are cold alike, as after a power cut, that is not held against
+   * any.
    */
   Set<NodeId> ready(Placement placement, List<ShardPlacement> shards) {
     List<NodeId> trusted = workers.up().stream().filter(trust::isTrusted).toList();

@@ -28,9 +28,7 @@ final class Leaders {
   private final SortedMap<NodeId, SortedSet<Integer>> led = new TreeMap<>();
 
   private Leaders(
-      List<NodeId> current,
-      List<List<NodeId>> candidates,
-      ToIntFunction<NodeId> weights) {
+      List<NodeId> current, List<List<NodeId>> candidates, ToIntFunction<NodeId> weights) {
     this.leaders = new ArrayList<>(current);
     this.candidates = candidates;
     Map<NodeId, Integer> known = new HashMap<>();
@@ -46,9 +44,7 @@ final class Leaders {
    * @param candidates for each shard, at least one node that may lead it
    */
   static List<NodeId> choose(
-      List<NodeId> current,
-      List<List<NodeId>> candidates,
-      ToIntFunction<NodeId> weights) {
+      List<NodeId> current, List<List<NodeId>> candidates, ToIntFunction<NodeId> weights) {
     Leaders choice = new Leaders(current, candidates, weights);
     boolean moved = true;
     while (moved) {

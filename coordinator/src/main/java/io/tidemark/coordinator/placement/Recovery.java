@@ -22,7 +22,8 @@ record Recovery(int minCopies, Predicate<NodeId> isTrusted) {
    * @param holds whether a node is up and has shown the last committed epoch of this shard
    * @param up all running workers, since a restored or abandoned copy may be on any of them
    */
-  @Nullable ShardPlacement survivors(ShardPlacement shard, Predicate<NodeId> holds, List<NodeId> up) {
+  @Nullable ShardPlacement survivors(
+      ShardPlacement shard, Predicate<NodeId> holds, List<NodeId> up) {
     List<NodeId> valid = shard.holders().stream().filter(holds).toList();
     valid = valid.isEmpty() ? up.stream().filter(holds).limit(1).toList() : valid;
     return valid.isEmpty() ? null : shard.withInSync(trusted(valid));

@@ -1,13 +1,11 @@
 package io.tidemark.coordinator.placement;
 
-import java.util.stream.IntStream;
-import java.util.function.Predicate;
-import java.util.ArrayList;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.ToCoordinator.WorkerStatus;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +13,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Decides when copies move to other workers, and which workers may take them. */
 final class Rehoming {
@@ -102,10 +102,18 @@ final class Rehoming {
     return settled;
   }
 
-  /** Leaves out the workers that are to go or keep holding commits back, unless failures have left too few others. */
+  /**
+   * Leaves out the workers that are to go or keep holding commits back, unless failures have left
+   * too few others.
+   */
   private List<NodeId> usable(Placement placement) {
     List<NodeId> up = workers.up();
-    List<NodeId> staying = up.stream().filter(node -> !leavers.isDeparting(node) && trust.probation(node).compareTo(Limits.REBUILD_AFTER) < 0).toList();
+    List<NodeId> staying =
+        up.stream()
+            .filter(node ->
+                !leavers.isDeparting(node)
+                    && trust.probation(node).compareTo(Limits.REBUILD_AFTER) < 0)
+            .toList();
     return staying.size() >= placement.shards().getFirst().homes().size()
         ? staying
         : up.stream()

@@ -2,12 +2,12 @@ package io.tidemark.coordinator.placement;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Collections;
 import io.tidemark.protocol.Tempo;
 import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -71,7 +71,8 @@ public final class Stalls {
     long counted = Math.min(tookNanos, 2 * tempo.silence().toNanos());
     usualNanos += (counted - usualNanos) / Limits.OUTLIER;
     // If it helped to leave a node out, the patience was not too short.
-    if (rollbacks > 0 && (blamed || clock.nanos() - rolledBackNanos > Limits.WORK_PATIENCE.toNanos())) {
+    if (rollbacks > 0
+        && (blamed || clock.nanos() - rolledBackNanos > Limits.WORK_PATIENCE.toNanos())) {
       blamed = false;
       rollbacks--;
       rolledBackNanos = clock.nanos();
@@ -146,7 +147,10 @@ public final class Stalls {
     });
     return complaints.entrySet().stream()
         .max(Map.Entry.comparingByValue())
-        .filter(most -> rollbacks > 0 || (most.getValue() > 1 && Collections.frequency(complaints.values(), most.getValue()) == 1))
+        .filter(most ->
+            rollbacks > 0
+                || (most.getValue() > 1
+                    && Collections.frequency(complaints.values(), most.getValue()) == 1))
         .map(most -> List.of(most.getKey()))
         .orElse(List.of());
   }

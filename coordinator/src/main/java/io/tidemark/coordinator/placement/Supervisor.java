@@ -161,7 +161,8 @@ public final class Supervisor {
    * Returns the next placement of the same generation, or null if nothing is to change.
    *
    * @param committedEpoch the latest epoch whose commit is in the log or on its way there
-   * @param grow whether to admit copies, move homes and level leads, and not only drop what is unfit
+   * @param grow whether to admit copies, move homes and level leads, and not only drop what is
+   *     unfit
    */
   public @Nullable Placement adjust(Placement old, long committedEpoch, boolean grow) {
     CopyIndex copies = index(old);
@@ -229,7 +230,10 @@ public final class Supervisor {
     }
     return clock.nanos() - gatheringSinceNanos.getAsLong() < Limits.GATHER.toNanos()
         && index(old).inSyncNodes().stream()
-            .anyMatch(node -> !workers.known().contains(node) || workers.isLoading(node) || (workers.isUp(node) && !workers.isPrompt(node)));
+            .anyMatch(node ->
+                !workers.known().contains(node)
+                    || workers.isLoading(node)
+                    || (workers.isUp(node) && !workers.isPrompt(node)));
   }
 
   private @Nullable Placement form(Stamp base) {

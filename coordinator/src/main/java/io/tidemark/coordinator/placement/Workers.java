@@ -156,7 +156,9 @@ public final class Workers {
     return isHeard(node) && status(node).loading();
   }
 
-  /** Returns the workers that wait for their disks nearly all the time, while most others do not. */
+  /**
+   * Returns the workers that wait for their disks nearly all the time, while most others do not.
+   */
   List<NodeId> slowDisks() {
     List<NodeId> up = up();
     Function<NodeId, Double> syncing = node -> status(node).strain().syncing();

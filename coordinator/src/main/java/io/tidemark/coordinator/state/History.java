@@ -122,7 +122,13 @@ public final class History {
             .collect(Collectors.toCollection(TreeSet::new));
     long[] kept = epochs.headMap(floor).keySet().stream().mapToLong(Long::longValue).toArray();
     return new ToWorker.Committed(
-        generation, latest().stamp(), latest().lagMillis(), floor, kept, newestCatalog().nextId(), relations);
+        generation,
+        latest().stamp(),
+        latest().lagMillis(),
+        floor,
+        kept,
+        newestCatalog().nextId(),
+        relations);
   }
 
   void define(Catalog catalog) {

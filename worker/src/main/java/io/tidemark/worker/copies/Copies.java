@@ -2,7 +2,6 @@ package io.tidemark.worker.copies;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.worker.epochs.EpochPipeline;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.ToCoordinator;
@@ -13,6 +12,7 @@ import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import io.tidemark.worker.DataMessage;
 import io.tidemark.worker.WorkerContext;
+import io.tidemark.worker.epochs.EpochPipeline;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -275,7 +275,7 @@ public final class Copies implements EpochPipeline.Replicas {
                       .onControlLoop(() -> {
                         deltas.forEach(delta -> copy(delta.shard()).applied = delta.stamp());
                         syncIfEpochIsWhole();
- onApplied.run();
+                        onApplied.run();
                       });
                 }));
   }
@@ -338,7 +338,8 @@ public final class Copies implements EpochPipeline.Replicas {
           && copy.isIdle()
           && now - copy.retryNanos >= 0
           && isHolder(copy.shard)
-          && need(copy) == need && pace.allows(need)) {
+          && need(copy) == need
+          && pace.allows(need)) {
         List<NodeId> senders =
             placement.shards().get(copy.shard).inSync().stream()
                 .filter(node -> !node.equals(context.self()))
@@ -377,7 +378,7 @@ public final class Copies implements EpochPipeline.Replicas {
           copy.applied = head;
           applyEarly(List.of(copy));
           fetchMissing();
- onApplied.run();
+          onApplied.run();
         });
   }
 }

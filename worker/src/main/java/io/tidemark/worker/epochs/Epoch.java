@@ -1,10 +1,10 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.worker.exchange.Exchange;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.types.Stamp;
+import io.tidemark.worker.exchange.Exchange;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

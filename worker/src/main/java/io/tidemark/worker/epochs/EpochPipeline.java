@@ -2,12 +2,9 @@ package io.tidemark.worker.epochs;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.ArrayList;
+import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.Assignment;
-import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.Placement;
@@ -23,6 +20,9 @@ import io.tidemark.worker.Tenure;
 import io.tidemark.worker.WorkerContext;
 import io.tidemark.worker.exchange.Exchange;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -249,7 +249,8 @@ public final class EpochPipeline {
   }
 
   private Program program(@Nullable Catalog catalog) {
-    return catalog == null || (open != null && open.program.catalog().version() == catalog.version())
+    return catalog == null
+            || (open != null && open.program.catalog().version() == catalog.version())
         ? requireNonNull(open).program
         : new Program(catalog, shards, pumps.size());
   }
@@ -275,7 +276,11 @@ public final class EpochPipeline {
     epoch.duties.heat().observe(parcels);
     StageRun run =
         new StageRun(
-            context, epoch, epoch.duties.shards(), parcels, epoch.stage == 1 ? writesFor(epoch) : null);
+            context,
+            epoch,
+            epoch.duties.shards(),
+            parcels,
+            epoch.stage == 1 ? writesFor(epoch) : null);
     epoch.run = run;
 
     epoch.lanesBusy = pumps.size();

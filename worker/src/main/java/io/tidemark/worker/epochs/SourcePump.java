@@ -2,14 +2,14 @@ package io.tidemark.worker.epochs;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.worker.sources.Intake;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.EpochResult;
-import io.tidemark.types.Stamp;
 import io.tidemark.storage.Store;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.Stamp;
 import io.tidemark.worker.Lane;
 import io.tidemark.worker.WorkerContext;
+import io.tidemark.worker.sources.Intake;
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
@@ -78,7 +78,11 @@ final class SourcePump {
           .turnTo(
               next.stamp(),
               intake -> {
-                intake.open(next.plan, next.program.catalog(), next.program.plan()::columnsRead, reader -> reader == next.duties.member());
+                intake.open(
+                    next.plan,
+                    next.program.catalog(),
+                    next.program.plan()::columnsRead,
+                    reader -> reader == next.duties.member());
                 intake.aimAt(lastCallNanos);
               });
       if (closing == null) {

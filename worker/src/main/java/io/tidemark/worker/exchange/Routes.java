@@ -14,8 +14,9 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * One member's ways to the shards' leaders, under one assignment. In a small cluster that is one hop.
- * In a grid, rows go along the sender's column to the leader's group, and then within that group.
+ * One member's ways to the shards' leaders, under one assignment. In a small cluster that is one
+ * hop. In a grid, rows go along the sender's column to the leader's group, and then within that
+ * group.
  */
 public final class Routes {
   /** Fewer relays send fewer messages within their group, but each carries more rows. */
@@ -105,6 +106,8 @@ public final class Routes {
   }
 
   private static int[] byShard(Assignment assignment, Function<NodeId, Integer> byLeader) {
-    return IntStream.range(0, assignment.leaders().length).map(shard -> byLeader.apply(assignment.leader(shard))).toArray();
+    return IntStream.range(0, assignment.leaders().length)
+        .map(shard -> byLeader.apply(assignment.leader(shard)))
+        .toArray();
   }
 }

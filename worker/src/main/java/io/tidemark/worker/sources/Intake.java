@@ -1,7 +1,5 @@
 package io.tidemark.worker.sources;
 
-import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
@@ -19,7 +17,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * All that one worker reads. It outlives generations, so that a recovery seeks its readers back
@@ -48,17 +48,24 @@ public final class Intake {
     this.clock = clock;
   }
 
-  /** Prepares for an epoch. The first of a generation takes all readers back to the commit.
- *
- * @param isOwn picks this worker among the {@linkplain EpochPlan.Feed#readers readers}
- */
+  /**
+   * Prepares for an epoch. The first of a generation takes all readers back to the commit.
+   *
+   * @param isOwn picks this worker among the {@linkplain EpochPlan.Feed#readers readers}
+   */
   public void open(
-      EpochPlan plan, Catalog catalog, Function<RelationId, BitSet> columnsRead, IntPredicate isOwn) {
+      EpochPlan plan,
+      Catalog catalog,
+      Function<RelationId, BitSet> columnsRead,
+      IntPredicate isOwn) {
     boolean rewinds = plan.stamp().generation() != generation;
     generation = plan.stamp().generation();
     retain(plan.feeds().stream().map(EpochPlan.Feed::source).collect(Collectors.toSet()));
     for (EpochPlan.Feed feed : plan.feeds()) {
-      int[] partitions = IntStream.range(0, feed.readers().length).filter(partition -> isOwn.test(feed.readers()[partition])).toArray();
+      int[] partitions =
+          IntStream.range(0, feed.readers().length)
+              .filter(partition -> isOwn.test(feed.readers()[partition]))
+              .toArray();
       sources
           .computeIfAbsent(
               feed.source(),

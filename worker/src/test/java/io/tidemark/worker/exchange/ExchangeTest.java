@@ -2,8 +2,8 @@ package io.tidemark.worker.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.protocol.Assignment;
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.Grid;
 import io.tidemark.protocol.Lineage;
 import io.tidemark.protocol.Placement;
@@ -81,7 +81,9 @@ class ExchangeTest {
               Grid.DIRECT.next(seated, seated.size() < 30 && random.nextBoolean() ? 30 : 1));
       for (NodeId node : nodes) {
         exchanges.put(
-            node, new Exchange(new Wire(node), Routes.of(Assignment.of(placement), node), new Stamp(1, 1)));
+            node,
+            new Exchange(
+                new Wire(node), Routes.of(Assignment.of(placement), node), new Stamp(1, 1)));
       }
     }
 
