@@ -21,12 +21,6 @@ final class Lease {
   /** Short queries register nothing, and have at least this long to read their epoch. */
   private static final long SHORT_QUERY_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /**
-   * The floor waits this long for a query that holds its epoch. Behind the floor the epoch is a
-   * pin, for which every copy of every row that changes is saved once more.
-   */
-  private static final long HELD_QUERY_NANOS = Duration.ofMillis(2500).toNanos();
-
   private static final long OVERDUE_NANOS = Duration.ofMillis(250).toNanos();
 
   private final Platform platform;
@@ -82,7 +76,7 @@ final class Lease {
       recent.add(new Sample(now, knowledge.epoch()));
     }
     long floor = recent.isEmpty() ? 0 : recent.getFirst().epoch;
-    while (recent.size() > 1 && now - recent.getFirst().atNanos > patienceNanos()) {
+    while (recent.size() > 1 && now - recent.getFirst().atNanos > SHORT_QUERY_NANOS) {
       recent.removeFirst();
     }
     ToCoordinator status =
@@ -101,13 +95,5 @@ final class Lease {
         .get()
         .coordinators()
         .forEach(node -> platform.network().send(node, Channel.COORDINATOR, status));
-  }
-
-  /** Returns for how long the oldest sample stays the floor. */
-  private long patienceNanos() {
-    long from = recent.get(0).epoch;
-    long to = recent.get(1).epoch;
-    boolean isHeld = held.keySet().stream().anyMatch(epoch -> from <= epoch && epoch < to);
-    return isHeld ? HELD_QUERY_NANOS : SHORT_QUERY_NANOS;
   }
 }

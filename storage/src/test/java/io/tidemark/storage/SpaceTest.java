@@ -58,6 +58,20 @@ class SpaceTest extends StoreStory {
   }
 
   @Test
+  void aShortPinSavesNoVersions() {
+    IntStream.range(0, SHARDS).forEach(node.store::create);
+    churn(20, SHARDS);
+    Stamp pin = new Stamp(1, epoch);
+    String pinned = Rows.get(shard().snapshot(pin), STOCK, KEYS.get(500));
+    churn(8, SHARDS, pin.epoch());
+
+    assertThat(node.store.usage().pinnedBytes()).isZero();
+    assertThat(Rows.get(shard().snapshot(pin), STOCK, KEYS.get(500)))
+        .isEqualTo(pinned)
+        .isNotEqualTo(stockOf(KEYS.get(500)));
+  }
+
+  @Test
   void aCopyThatGetsNoDeltasDoesNotHoldTheLog() {
     IntStream.range(0, SHARDS).forEach(node.store::create);
     churn(20, SHARDS);

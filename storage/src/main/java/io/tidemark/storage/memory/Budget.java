@@ -24,6 +24,7 @@ public final class Budget {
   private static final int EXTRA_BITS_IF_NEWER = 4;
 
   private static final double SMALL_TABLES_SHARE = 0.1;
+  private static final long SMALLEST_ARCHIVE_BYTES = 256 << 10;
 
   public final Memory memory;
   public final long bytes;
@@ -79,6 +80,15 @@ public final class Budget {
     double bits = FILTER_SHARE * bytes * Byte.SIZE / Math.max(1, storedKeys.get());
     return Math.min(
         MAX_FILTER_BITS, isOldestSegment ? bits : Math.min(2 * bits, bits + EXTRA_BITS_IF_NEWER));
+  }
+
+  /** Returns the size below which a copy's changes are not worth a file of their own. */
+  public long smallestArchiveBytes() {
+    return Math.min(SMALLEST_ARCHIVE_BYTES, bytes / 1024);
+  }
+
+  public boolean hasRoomToLoad() {
+    return memory.usedBytes() <= LOAD_SHARE * bytes;
   }
 
   public boolean hasRoomToReload(long more) {

@@ -116,7 +116,11 @@ final class Checkpointer {
     Segment segment = create(checkpoint::writeTo, created);
     Segment archive = null;
     try {
-      archive = checkpoint.hasArchive() ? create(checkpoint::writeArchiveTo, created) : null;
+      if (checkpoint.isArchive()) {
+        archive = files.openSegment(segment.id, false);
+      } else if (checkpoint.hasArchive()) {
+        archive = create(checkpoint::writeArchiveTo, created);
+      }
       return copy.state.spiller.install(checkpoint, segment, archive);
     } finally {
       segment.release();

@@ -105,7 +105,7 @@ final class Compactor {
 
   /** A checkpoint frees the log only up to the horizon, so it is no use while that stands still. */
   private boolean isDue(Copy copy, boolean isItsTurn, long allowance) {
-    if (copy.needsRewrite) {
+    if (copy.needsRewrite || copy.state.needsArchive()) {
       return true;
     }
     long heldBytes = files.log.end() - copy.neededFrom;

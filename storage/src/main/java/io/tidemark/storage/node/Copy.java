@@ -15,6 +15,7 @@ import io.tidemark.types.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's state in memory, kept in step with the node's log. Safe from any thread. */
@@ -135,7 +136,7 @@ final class Copy {
     boolean idle = changes == changesAtLastVisit;
     changesAtLastVisit = changes;
     if (idle) {
-      collect(retention);
+      collect(retention, UnaryOperator.identity());
       state.repack();
     }
     return idle;
@@ -192,7 +193,7 @@ final class Copy {
   }
 
   private void collectAndLog(Epoch predecessor, byte[] delta, Retention retention) {
-    collect(retention);
+    collect(retention, state::nextHorizon);
     countChange();
     log(predecessor, delta);
   }
@@ -217,11 +218,11 @@ final class Copy {
   }
 
   /** A copy that always trails the latest commit goes by an earlier one, once it reaches that. */
-  private void collect(Retention latest) {
+  private void collect(Retention latest, UnaryOperator<Horizon> limit) {
     Retention usable = holds(latest) ? latest : awaited;
     if (usable != null && holds(usable)) {
       long horizon = Math.min(usable.floor(), usable.committed().epoch());
-      state.collect(new Horizon(horizon, usable.pins()), usable.isDropped());
+      state.collect(limit.apply(new Horizon(horizon, usable.pins())), usable.isDropped());
     }
     if (awaited == null || awaited.committed().epoch() <= state.head().stamp().epoch()) {
       awaited = latest;

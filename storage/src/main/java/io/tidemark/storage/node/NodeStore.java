@@ -134,7 +134,7 @@ final class NodeStore implements Store {
       pinned += size.pinnedBytes();
       Stack stack = copy.state.stack();
       segments += stack.fileBytes();
-      for (Segment archive : stack.archives()) {
+      for (Segment archive : stack.separateArchives()) {
         pinned += archive.directory.sum(Directory.Part::dataBytes);
         segments += archive.fileBytes();
       }

@@ -41,7 +41,11 @@ final class PartIndex {
     Key key = Key.of(table);
     Key previous = null;
     for (boolean startsBlock = true; records.next(); startsBlock = records.endsBlock()) {
-      filter.add(filterWords, records.point(key).hash());
+      if (filterWords.length > 0) {
+        filter.add(filterWords, records.point(key).hash());
+      } else if (startsBlock || records.endsBlock()) {
+        var _ = records.point(key);
+      }
       if (startsBlock) {
         built.add(blocks.blockStart(), previous, key);
       }

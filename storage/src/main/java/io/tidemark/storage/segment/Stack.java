@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * its pins. A stack never changes, and whoever holds it holds its segments.
  *
  * <p>Beside them it may have <i>archives</i>: segments that each hold the whole copy at some older
- * pins, of which the others then know nothing.
+ * pins, of which the others need then know nothing. A file may be both a segment and an archive.
  */
 public final class Stack {
   public static final Stack EMPTY = new Stack(List.of());
@@ -51,6 +51,11 @@ public final class Stack {
     return archives;
   }
 
+  /** Returns the archives whose files are not also segments. */
+  public List<Segment> separateArchives() {
+    return archives.stream().filter(archive -> archive.id != segments.getLast().id).toList();
+  }
+
   /** Returns the ids of the segments, and then those of the archives. */
   public List<Long> ids() {
     return all().map(segment -> segment.id).toList();
@@ -60,6 +65,7 @@ public final class Stack {
   public List<Stamp> stamps() {
     return Stream.concat(archives.stream(), segments.stream().limit(1))
         .flatMap(segment -> segment.directory.stamps().stream())
+        .distinct()
         .sorted(Comparator.comparingLong(Stamp::epoch))
         .toList();
   }

@@ -4,6 +4,7 @@ import io.tidemark.storage.segment.Segment;
 import io.tidemark.storage.segment.Stack;
 import io.tidemark.types.Stamp;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +70,7 @@ public final class Archives {
 
   private Stream<Epoch> pinsOf(Segment archive) {
     List<Stamp> stamps = archive.directory.stamps();
-    return state.chain.pins().stream().filter(pin -> stamps.contains(pin.stamp));
+    return stamps.stream().map(state.chain::find).filter(Objects::nonNull);
   }
 
   private void keep(List<Segment> archives) {

@@ -44,7 +44,7 @@ record Census(Tables tables, Chain chain) {
       fileBytes -= addTo(holdings, table);
     }
     holdings.add(null, Purpose.OBSOLETE_VERSIONS, 0, fileBytes);
-    for (Segment archive : tables.stack.archives()) {
+    for (Segment archive : tables.stack.separateArchives()) {
       addTo(holdings, archive);
     }
     long undoBytes = tables.undo.heldBytes();

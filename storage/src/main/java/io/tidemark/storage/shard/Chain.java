@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.types.Stamp;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +66,15 @@ final class Chain {
   /** Returns the epochs after one number, up to and including another. */
   List<Epoch> between(long after, long last) {
     return List.copyOf(epochs.subMap(after, false, Math.max(after, last), true).values());
+  }
+
+  /** Returns those of the numbered epochs that are here, from one number up to before another. */
+  List<Epoch> among(long[] numbers, long from, long end) {
+    return Arrays.stream(numbers)
+        .filter(number -> number >= from && number < end)
+        .mapToObj(epochs::get)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   void append(Epoch epoch) {

@@ -40,13 +40,16 @@ public final class Checkpoint implements AutoCloseable {
   private final VersionWriter versions;
   private final Map<Table, Long> liveBytes = new LinkedHashMap<>();
   private final boolean isFromMemoryAlone;
+  private final boolean isArchive;
 
   /**
    * The caller holds the monitor of the tables.
    *
    * @param archived the pins that go to an archive instead
+   * @param isArchive whether the horizon is a pin too, and the segment is to stay for its pins
    */
-  Checkpoint(Tables tables, Chain chain, Reason reason, List<Epoch> archived) {
+  Checkpoint(Tables tables, Chain chain, Reason reason, List<Epoch> archived, boolean isArchive) {
+    this.isArchive = isArchive;
     this.archived = archived;
     this.tables = tables;
     stack = tables.stack.retain();
@@ -101,6 +104,12 @@ public final class Checkpoint implements AutoCloseable {
     writer.finish();
   }
 
+  /** Tells whether the segment itself is an archive too. */
+  public boolean isArchive() {
+    return isArchive;
+  }
+
+  /** Tells whether an archive is to be written beside the segment. */
   public boolean hasArchive() {
     return !archived.isEmpty();
   }

@@ -23,6 +23,7 @@ public final class ShardState {
   final Chain chain;
   private final OpenEpoch open;
   final Collector collector;
+  private final PinWait pinWait;
   private volatile Size size = Size.NONE;
   private long collections;
   private boolean frozen;
@@ -37,6 +38,7 @@ public final class ShardState {
     tables = new Tables(shard, budget.memory, chain.horizon().mark);
     open = new OpenEpoch(tables);
     collector = new Collector(tables, chain);
+    pinWait = new PinWait(tables, chain, budget);
     spiller = new Spiller(this, budget);
     archives = new Archives(this);
   }
@@ -151,6 +153,18 @@ public final class ShardState {
     }
   }
 
+  /** Returns how far towards a target the horizon should go now. It may wait at a new pin. */
+  public Horizon nextHorizon(Horizon target) {
+    synchronized (tables) {
+      return pinWait.limit(target, size.rowMemory());
+    }
+  }
+
+  /** Tells whether a pin waits for a checkpoint. */
+  public boolean needsArchive() {
+    return pinWait.needsArchive();
+  }
+
   /** Frees the versions and the tables that nobody may read any more. */
   public void collect(Horizon horizon, Predicate<RelationId> isDropped) {
     unlessFrozen(() -> {
@@ -176,8 +190,16 @@ public final class ShardState {
    */
   public Checkpoint freeze(Checkpoint.Reason reason) {
     synchronized (tables) {
+      boolean isArchive =
+          reason != Checkpoint.Reason.SPILL && needsArchive() && !tables.isSpilled();
+      if (isArchive) {
+        Horizon atPins = pinWait.forArchive();
+        collect(atPins, _ -> false);
+        isArchive = chain.horizon().number() == atPins.epoch();
+      }
       frozen = true;
-      return new Checkpoint(tables, chain, reason, archives.due());
+      return new Checkpoint(
+          tables, chain, reason, isArchive ? List.of() : archives.due(), isArchive);
     }
   }
 

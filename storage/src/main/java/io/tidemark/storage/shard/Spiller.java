@@ -48,7 +48,7 @@ public final class Spiller {
   /**
    * Makes a checkpoint's segment the newest, and returns the new stack, which the caller holds.
    *
-   * @param archive that of the pins which the checkpoint left out, if it did
+   * @param archive that of the pins which the checkpoint left out, or the segment's own file again
    * @throws EpochGone if the shard has been closed
    */
   public Stack install(Checkpoint checkpoint, Segment segment, @Nullable Segment archive) {
@@ -135,7 +135,7 @@ public final class Spiller {
         });
     List<Table> all = tables.all();
     long bytes = all.stream().mapToLong(residency::bytesToLoad).sum();
-    boolean isPlain = stack.segments().size() == 1 && stack.newest().pins().isEmpty();
+    boolean isPlain = stack.segments().size() == 1 && state.chain.unarchivedPins().isEmpty();
     Runnable loadAll = () -> all.forEach(table -> residency.load(table, stack));
     if (isPlain && budget.loadIfRoom(bytes, loadAll)) {
       tables.diskMark = 0;

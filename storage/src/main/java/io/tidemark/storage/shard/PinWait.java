@@ -1,0 +1,92 @@
+package io.tidemark.storage.shard;
+
+import io.tidemark.storage.memory.Budget;
+import java.util.List;
+
+/**
+ * Holds a copy's horizon at a new pin, so that the undo log keeps what the pin sees at no cost in
+ * work. Most pins belong to scans and transactions, and end meanwhile. If many rows change first,
+ * the copy's next checkpoint is taken at the pin and stays as its archive. If few do, or memory is
+ * short, the horizon goes on and the history keeps the changed rows. It belongs to whoever holds
+ * the monitor of the tables.
+ */
+final class PinWait {
+  /** After this many epochs without an archive, so few rows change that a history is cheap. */
+  private static final int MAX_EPOCHS = 512;
+
+  /** An archive is a whole copy, so further pins share their versions in the history. */
+  private static final int MAX_ARCHIVES = 4;
+
+  /** How far the undo log may outgrow its limit while the checkpoint waits for its turn. */
+  private static final int OVERRUN = 3;
+
+  /** Saving the changes of more epochs to the history at once would hold up the next one. */
+  private static final int CATCH_UP_EPOCHS = 4;
+
+  private final Tables tables;
+  private final Chain chain;
+  private final Budget budget;
+  private Horizon wanted = new Horizon(0, new long[0]);
+  private volatile boolean needsArchive;
+
+  PinWait(Tables tables, Chain chain, Budget budget) {
+    this.tables = tables;
+    this.chain = chain;
+    this.budget = budget;
+  }
+
+  /** Safe from any thread. */
+  boolean needsArchive() {
+    return needsArchive;
+  }
+
+  /** Returns how far towards the target the horizon goes now. */
+  Horizon limit(Horizon target, long rowMemory) {
+    wanted = target;
+    needsArchive = false;
+    if (target.pins().length == 0 || tables.isSpilled() || budget.needsEviction()) {
+      return target;
+    }
+    if (chain.unarchivedPins().stream().anyMatch(target::keeps)) {
+      return catchingUp(target);
+    }
+    List<Epoch> waiting = waitingPins();
+    if (waiting.isEmpty()) {
+      return target;
+    }
+    Epoch pin = waiting.getFirst();
+    long undoBytes = tables.undo.heldBytes();
+    long limitBytes = rowMemory / 2;
+    boolean isWorthAFile = limitBytes >= budget.smallestArchiveBytes();
+    if (undoBytes > (isWorthAFile ? OVERRUN : 1) * limitBytes
+        || chain.head().number() - pin.number() > MAX_EPOCHS
+        || tables.stack.archives().size() >= MAX_ARCHIVES
+        || !budget.hasRoomToLoad()) {
+      return catchingUp(target);
+    }
+    needsArchive = undoBytes > limitBytes;
+    return new Horizon(pin.number(), target.pins());
+  }
+
+  /** Ends the wait, and returns the horizon at which one segment holds all pins that waited. */
+  Horizon forArchive() {
+    needsArchive = false;
+    List<Epoch> waiting = waitingPins();
+    return new Horizon(waiting.isEmpty() ? 0 : waiting.getLast().number(), wanted.pins());
+  }
+
+  private List<Epoch> waitingPins() {
+    return chain.among(wanted.pins(), chain.horizon().number(), wanted.epoch()).stream()
+        .filter(pin -> pin.archive == null)
+        .toList();
+  }
+
+  private Horizon catchingUp(Horizon target) {
+    return chain.between(chain.horizon().number(), target.epoch()).stream()
+        .filter(epoch -> !epoch.runs.isEmpty())
+        .skip(CATCH_UP_EPOCHS - 1)
+        .findFirst()
+        .map(last -> new Horizon(last.number(), target.pins()))
+        .orElse(target);
+  }
+}
