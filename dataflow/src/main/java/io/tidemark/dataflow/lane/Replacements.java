@@ -8,9 +8,12 @@ import io.tidemark.types.BytesVector;
 
 /** The old and new values of some keys of a table with one row for each key. NULL is no row. */
 record Replacements(BytesVector keys, BytesVector before, BytesVector after) {
-  /** Stores and publishes the values that differ. The vectors keep only those. */
+  /** Stores and publishes the values that differ. The vectors may keep only those. */
   void apply(ShardWriter state, TableId table, RowReader reader, Audience audience) {
-    dropUnchanged();
+    // The store skips equal values too, and at less cost.
+    if (audience.isListening()) {
+      dropUnchanged();
+    }
     if (keys.size > 0) {
       state.put(table, keys, after);
       if (audience.isListening()) {

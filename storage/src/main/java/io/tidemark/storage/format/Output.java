@@ -20,6 +20,11 @@ public final class Output {
     return size;
   }
 
+  /** Returns the buffer, into whose reserved room a caller may write before it {@link #rewind}s. */
+  public byte[] array() {
+    return data;
+  }
+
   public Output number(long value) {
     reserve(Varints.MAX_BYTES);
     size = Varints.write(data, size, value);
@@ -70,7 +75,7 @@ public final class Output {
     return this;
   }
 
-  /** Forgets all that was written after the buffer had this size. */
+  /** Makes the contents end at this size. */
   public void rewind(int size) {
     this.size = size;
   }

@@ -25,7 +25,7 @@ public final class Patch {
     for (int offset = 0; offset != padded; offset += Long.BYTES) {
       long word = Words.read(source, from + offset, length - offset);
       long difference = word ^ oldWord(value, oldLength, offset);
-      long changed = ((((difference & ~HIGH_BITS) + ~HIGH_BITS) | difference) & HIGH_BITS) >>> 7;
+      long changed = nonZeroBytes(difference);
       Native.putLong(value + offset, word);
       data[mask++] = (byte) Long.compress(changed, LOW_BITS);
       Words.write(data, at, Long.compress(difference, changed * 0xff));
@@ -49,6 +49,42 @@ public final class Patch {
     in.at = at;
   }
 
+  /** Writes the patch of a value of one or two words, and returns the position after it. */
+  public static int writeShort(byte[] data, int at, int length, long first, long second) {
+    long firstChanged = nonZeroBytes(first);
+    long secondChanged = nonZeroBytes(second);
+    data[at] = (byte) Long.compress(firstChanged, LOW_BITS);
+    data[at + 1] = (byte) Long.compress(secondChanged, LOW_BITS);
+    at += 1 - (int) Words.ifTwo(length);
+    Words.write(data, at, Long.compress(first, firstChanged * 0xff));
+    at += Long.bitCount(firstChanged);
+    Words.write(data, at, Long.compress(second, secondChanged * 0xff));
+    return at + Long.bitCount(secondChanged);
+  }
+
+  /**
+   * Changes a value that has one or two words before and after, and returns the position after its
+   * patch.
+   *
+   * @param second the address of its second word. If it can have none, it may be that of the first.
+   */
+  public static int applyShort(
+      byte[] data, int at, long value, long second, int oldLength, int length) {
+    long masks = Words.read(data, at);
+    long hasTwo = Words.ifTwo(length);
+    long firstChanged = Long.expand(masks, LOW_BITS);
+    long secondChanged = Long.expand(masks >>> Byte.SIZE, LOW_BITS) & hasTwo;
+    at += 1 - (int) hasTwo;
+    long first = Native.getLong(value) ^ Long.expand(Words.read(data, at), firstChanged * 0xff);
+    at += Long.bitCount(firstChanged);
+    Native.putLong(
+        second,
+        (Native.getLong(second) & Words.ifTwo(oldLength))
+            ^ Long.expand(Words.read(data, at), secondChanged * 0xff));
+    Native.putLong(value, first);
+    return at + Long.bitCount(secondChanged);
+  }
+
   public static void skip(Input in, int length) {
     int masks = Words.padded(length) / Long.BYTES;
     int end = in.at + masks;
@@ -60,5 +96,10 @@ public final class Patch {
 
   private static long oldWord(long value, int oldLength, int offset) {
     return Native.getLong(value + offset) & ((offset - oldLength) >> (Integer.SIZE - 1));
+  }
+
+  /** Returns the lowest bit of each byte that is not zero. */
+  private static long nonZeroBytes(long word) {
+    return ((((word & ~HIGH_BITS) + ~HIGH_BITS) | word) & HIGH_BITS) >>> 7;
   }
 }

@@ -42,9 +42,8 @@ public final class Words {
 
   /** Copies bytes onto the heap, and may overwrite {@link #LOAD_SLACK_BYTES} more after them. */
   public static void load(long address, int length, byte[] data, int at) {
-    write(data, at, Native.getLong(address));
-    if (length > Long.BYTES) {
-      write(data, at + 8, Native.getLong(address + 8));
+    loadShort(address, length, data, at);
+    if (length > 2 * Long.BYTES) {
       write(data, at + 16, Native.getLong(address + 16));
       write(data, at + 24, Native.getLong(address + 24));
       if (length > LOAD_SLACK_BYTES) {
@@ -52,6 +51,22 @@ public final class Words {
             address + LOAD_SLACK_BYTES, data, at + LOAD_SLACK_BYTES, length - LOAD_SLACK_BYTES);
       }
     }
+  }
+
+  /** Writes two words, but reads a second only if the bytes have one: it could be a cache miss. */
+  public static void loadShort(long address, int length, byte[] data, int at) {
+    write(data, at, Native.getLong(address));
+    write(data, at + Long.BYTES, Native.getLong(address + (Long.BYTES & ifTwo(length))));
+  }
+
+  /** Returns all ones if a string of this length has a second word, and otherwise zero. */
+  public static long ifTwo(int length) {
+    return (Long.BYTES - length) >> (Integer.SIZE - 1);
+  }
+
+  /** Returns the second word of a string of one or two, padded with zeros. */
+  public static long readSecond(byte[] data, int at, int length) {
+    return read(data, at + Long.BYTES) & (-1L >>> (-Byte.SIZE * length)) & ifTwo(length);
   }
 
   /** Tells whether padded bytes off the heap equal these. */

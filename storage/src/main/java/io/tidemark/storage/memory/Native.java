@@ -60,6 +60,10 @@ public final class Native {
       // Two copies that may overlap cover the usual lengths without a branch to mispredict.
       copyQuad(from, to);
       copyQuad(from + bytes - QUAD_BYTES, to + bytes - QUAD_BYTES);
+    } else if (bytes < QUAD_BYTES) {
+      for (; bytes > 0; bytes -= Long.BYTES) {
+        putLong(to + bytes - Long.BYTES, getLong(from + bytes - Long.BYTES));
+      }
     } else {
       move(from, to, bytes);
     }
@@ -95,7 +99,8 @@ public final class Native {
     }
   }
 
-  private static void copyQuad(long from, long to) {
+  /** Copies four words. */
+  public static void copyQuad(long from, long to) {
     putLong(to, getLong(from));
     putLong(to + 8, getLong(from + 8));
     putLong(to + 16, getLong(from + 16));

@@ -19,17 +19,10 @@ public final class Prefetch {
     for (int i = from; i < to; i++) {
       sum += Native.getLong(addresses[i]);
     }
-    for (int i = from; i < to; i++) {
+    if (bytes > Long.BYTES) {
+for (int i = from; i < to; i++) {
       sum += Native.getLong(addresses[i] + bytes - Long.BYTES);
-    }
-    consume(sum);
-  }
-
-  static void range(long address, int bytes) {
-    long sum = 0;
-    for (int at = 0; at < bytes; at += Memory.CACHE_LINE_BYTES) {
-      sum += Native.getLong(address + at);
-    }
+    }}
     consume(sum);
   }
 

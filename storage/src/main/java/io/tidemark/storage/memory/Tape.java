@@ -11,7 +11,6 @@ import java.util.Deque;
 public final class Tape {
   private static final int OFFSET_BITS = 16;
   private static final int MAX_BLOCK_BYTES = 1 << OFFSET_BITS;
-  private static final int PREFETCH_BYTES = 4096;
 
   private final Memory memory;
   private long[] addresses = new long[2];
@@ -26,9 +25,6 @@ public final class Tape {
   private long lastBlockEnd;
   private long lastBlockShift;
 
-  /** How many bytes after the end are in the last block and have been prefetched. */
-  private int ready;
-
   private long heldBytes;
 
   /** Starts at a position that is a multiple of 64 KiB. */
@@ -36,17 +32,24 @@ public final class Tape {
     this.memory = memory;
     this.firstBlock = start >>> OFFSET_BITS;
     this.end = start;
+    this.lastBlockEnd = start;
   }
 
   /** Returns the position of a new record of this many contiguous bytes. */
   public long append(int bytes) {
-    if (bytes > ready) {
-      bytes = getReady(bytes);
+    if (bytes > room()) {
+      addBlock(bytes);
+      // A record that is larger than the span of a block's positions has the block to itself.
+      bytes = Math.min(bytes, room());
     }
     long position = end;
     end = position + bytes;
-    ready -= bytes;
     return position;
+  }
+
+  /** Returns how many more bytes fit in the last block. */
+  public int room() {
+    return (int) (lastBlockEnd - end);
   }
 
   /** As {@link #address}, for the record that was appended last. */
@@ -88,7 +91,6 @@ public final class Tape {
     firstBlock += count;
     if (blocks == 0) {
       lastBlockEnd = end;
-      ready = 0;
     }
     System.arraycopy(addresses, count, addresses, 0, blocks);
     System.arraycopy(sizes, count, sizes, 0, blocks);
@@ -96,18 +98,6 @@ public final class Tape {
 
   public void free() {
     trim(end);
-  }
-
-  /** Makes room for a record, and returns how many positions it takes. */
-  private int getReady(int bytes) {
-    if (bytes > lastBlockEnd - end) {
-      addBlock(bytes);
-    }
-    int room = (int) (lastBlockEnd - end);
-    ready = Math.min(room, Math.max(bytes, PREFETCH_BYTES));
-    Prefetch.range(addressOfLast(end), Math.min(ready, PREFETCH_BYTES));
-    // A record that is larger than the span of a block's positions has the block to itself.
-    return Math.min(bytes, room);
   }
 
   private void release(long address, long bytes) {

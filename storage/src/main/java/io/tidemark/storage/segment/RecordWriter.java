@@ -1,5 +1,8 @@
 package io.tidemark.storage.segment;
 
+import io.tidemark.types.codec.Varints;
+import io.tidemark.storage.table.Page;
+import io.tidemark.storage.format.Words;
 import io.tidemark.storage.format.Output;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.Stamp;
@@ -20,6 +23,9 @@ import java.util.List;
 public final class RecordWriter {
   static final int DATED = -2;
   static final int OLDER = -3;
+
+  /** A block may pass its size by this many records. */
+  private static final int COMPACT_ROWS_AT_ONCE = 16;
 
   private final Output out;
   private final long[] epochs;
@@ -66,6 +72,44 @@ public final class RecordWriter {
     keys++;
     dataBytes += Row.dataBytes(row);
     afterRecord.run();
+  }
+
+  /**
+   * Does {@link #write} for a page's rows, as long as they are compact and have versions from one
+   * up to before a mark. Returns the index of the first other row.
+   */
+  public int writeCompact(Page page, int from, long firstVersion, long mark) {
+    int i = from;
+    for (int end = i; i == end && i < page.size() && epochs.length > 0; ) {
+      int first = i;
+      end = Math.min(page.size(), i + COMPACT_ROWS_AT_ONCE);
+      out.reserve(COMPACT_ROWS_AT_ONCE * 2 * (1 + Row.MAX_COMPACT_LENGTH));
+      byte[] data = out.array();
+      int at = out.size();
+      for (; i < end; i++) {
+        long row = page.row(i);
+        long header = Row.header(row);
+        long version = Row.versionIn(header);
+        int keyLength = Row.keyLengthIn(header);
+        int length = Row.valueLengthIn(header);
+        if (Row.compactness(keyLength, length) < 0 || version < firstVersion || version >= mark) {
+          break;
+        }
+        data[at] = Varints.small(keyLength);
+        Words.loadShort(row + Row.HEADER_BYTES, keyLength, data, at + 1);
+        at += 1 + keyLength;
+        data[at] = Varints.small(length);
+        Words.loadShort(Row.compactValue(row, keyLength), length, data, at + 1);
+        at += 1 + length;
+      }
+      if (i > first) {
+        keys += i - first;
+        dataBytes += at - out.size() - 2L * (i - first);
+        out.rewind(at);
+        afterRecord.run();
+      }
+    }
+    return i;
   }
 
   /** Adds a version, unless newer ones have served all the epochs from {@code since} on. */

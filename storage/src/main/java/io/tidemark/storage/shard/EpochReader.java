@@ -154,8 +154,10 @@ class EpochReader implements ShardReader {
     History history = epoch.pinned ? table.history : null;
     boolean needsDisk = needsDisk(table);
     IntStream.Builder misses = null;
-    for (int i = from; i < to; i++) {
-      long newest = probes.find(i);
+    for (int i = probes.addCompactValues(from, to, epoch.mark, values);
+        i < to;
+        i = probes.addCompactValues(i + 1, to, epoch.mark, values)) {
+      long newest = probes.findUnchanged(i);
       long row = newest == Row.NONE ? Row.NONE : tables.visible(newest, epoch);
       if (row == Row.NONE && history != null) {
         row = history.find(probes.keyAt(i), epoch.mark);

@@ -31,8 +31,6 @@ import java.util.Map;
  */
 final class OpenEpoch extends EpochReader implements ShardWriter {
   private static final int WHOLE = -2;
-  private static final int USUAL_CHANGE_BYTES = 16;
-  private static final int USUAL_KEY_BYTES = 8;
 
   /** The slots of more keys would have left the processor's cache by the time of the put. */
   private static final int MAX_CACHED_KEYS = 8192;
@@ -42,13 +40,6 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
 
   /** The last get from each table, which spares a put of the same keys its search. */
   private final Map<TableId, Probes> lastGets = new HashMap<>();
-
-  /** What one put has changed. */
-  private static final class Run {
-    final Output keys = new Output();
-    final Output changes = new Output();
-    int count;
-  }
 
   OpenEpoch(Tables tables) {
     super(
@@ -127,7 +118,10 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
           keys.size,
           (from, to) -> {
             for (int i = from; i < to; i++) {
-              apply(table, probes, i, in);
+              i = CompactChanges.apply(table, tables.undo, probes, i, to, in);
+              if (i < to) {
+                apply(table, probes, i, in);
+              }
             }
           });
     }
@@ -157,24 +151,25 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
   }
 
   private void putRun(Table table, Probes probes, BytesVector keys, BytesVector values) {
-    Run run = new Run();
-    run.keys.reserve(keys.size * USUAL_KEY_BYTES);
-    run.changes.reserve(keys.size * USUAL_CHANGE_BYTES);
+    DeltaRun run = DeltaRun.begin();
     tables.change(
         table.rows,
         probes,
         keys.size,
         (from, to) -> {
           for (int i = from; i < to; i++) {
-            put(table, probes, i, values, run);
+            if (!table.isPartial) {
+              i = CompactChanges.put(table, tables.undo, probes, i, to, values, run);
+            }
+            if (i < to) {
+              put(table, probes, i, values, run);
+            }
           }
         });
-    if (run.count > 0) {
-      delta.table(table.id).number(run.count).append(run.keys).append(run.changes);
-    }
+    run.drainTo(delta, table.id);
   }
 
-  private void put(Table table, Probes probes, int index, BytesVector values, Run run) {
+  private void put(Table table, Probes probes, int index, BytesVector values, DeltaRun run) {
     long old = probes.find(index);
     int oldLength = valueLength(old);
     int length = values.isNull(index) ? Row.DELETED : values.lengths[index];

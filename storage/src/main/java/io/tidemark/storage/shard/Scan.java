@@ -70,15 +70,15 @@ final class Scan {
     }
     int count = 0;
     for (int i = 0; i < newest.size(); i++) {
-      long row = newest.row(i);
+      long header = Row.header(newest.row(i));
       doubtful[count] = i;
       count +=
-          (int) (((epoch.mark - 1 - Row.version(row)) | Row.valueLength(row)) >>> (Long.SIZE - 1));
+          (int) (((epoch.mark - 1 - Row.versionIn(header)) | Row.valueLengthIn(header)) >>> (Long.SIZE - 1));
     }
     for (int i = 0; i < count; i++) {
       earlier[i] = tables.undo.firstLook(newest.row(doubtful[i]));
     }
-    Prefetch.each(earlier, 0, count, Row.USUAL_BYTES);
+    Prefetch.each(earlier, 0, count, Row.COMPACT_BYTES);
     return count;
   }
 

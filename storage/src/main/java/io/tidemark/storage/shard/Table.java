@@ -43,34 +43,43 @@ final class Table {
    * Gives a key a new version, and returns its row. That still has the old value, as far as it
    * fits.
    *
-   * @param old the row of the key with that index, if it has one
+   * @param old what {@link Probes#find} has just returned for the key with that index
    */
   long change(Probes probes, int index, long old, int valueLength, UndoLog undo) {
-    int oldLength = old == Row.NONE ? Row.DELETED : Row.valueLength(old);
-    if ((oldLength | valueLength) < 0 || Words.padded(oldLength) != Words.padded(valueLength)) {
-      return reshape(probes.keyAt(index), old, valueLength, undo);
+    if (old == Row.NONE) {
+      return reshape(probes.missedKey(), probes.missedSlot(), valueLength, undo);
     }
-    Row.setVersion(old, undo.save(this, old, Row.bytes(old), false));
+    int keyLength = Row.keyLength(old);
+    int oldLength = Row.valueLength(old);
+    int bytes = Row.bytes(keyLength, oldLength);
+    if ((oldLength | valueLength) < 0 || bytes != Row.bytes(keyLength, valueLength)) {
+      Key key = probes.keyAt(index);
+      return reshape(key, rows.seek(key), valueLength, undo);
+    }
+    Row.setVersion(old, undo.save(this, old, bytes, false));
     Row.setValueLength(old, valueLength);
     liveBytes += valueLength - oldLength;
     return old;
   }
 
   /** As {@link #change}, for a row that comes, goes or takes a cell of another size. */
-  private long reshape(Key key, long old, int valueLength, UndoLog undo) {
-    int slot = rows.seek(key);
+  private long reshape(Key key, int slot, int valueLength, UndoLog undo) {
     int bytes = Row.bytes(key.length(), valueLength);
-    long row = old == Row.NONE ? rows.add(slot, key, bytes) : old;
-    int oldBytes = Row.bytes(row);
+    long row = slot < 0 ? rows.add(slot, key, bytes) : rows.row(slot);
+    int oldLength = slot < 0 ? Row.DELETED : Row.valueLength(row);
+    int oldBytes = Row.bytes(key.length(), oldLength);
     long version = undo.save(this, row, oldBytes, valueLength == Row.DELETED);
-    liveBytes -= Row.dataBytes(row);
-    if (oldBytes != bytes && old != Row.NONE) {
+    boolean moves = oldBytes != bytes && slot >= 0;
+    if (moves) {
       row = rows.move(slot, key, bytes);
-      Native.copyWords(undo.entry(version), row, Math.min(oldBytes, bytes));
     }
     Row.setVersion(row, version);
     Row.setValueLength(row, valueLength);
-    liveBytes += Row.dataBytes(row);
+    if (moves) {
+      int keptBytes = Words.padded(Math.min(oldLength, valueLength));
+      Native.copyWords(Row.value(undo.entry(version)), Row.value(row), keptBytes);
+    }
+    liveBytes += Row.dataBytes(key.length(), valueLength) - Row.dataBytes(key.length(), oldLength);
     return row;
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.storage.shard;
 
+import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.memory.Memory;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.storage.memory.Tape;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class UndoLog {
   /** Leaves the positions below for the versions of rows that were loaded from a segment. */
   private static final long START = 1L << 32;
+
+  /** Over a year of changes as fast as one shard can take them. */
+  private static final long MAX_RUN_START = Row.MAX_VERSION - Integer.MAX_VALUE;
 
   private final Tape tape;
   private List<UndoRun> openRuns = new ArrayList<>();
@@ -35,6 +39,9 @@ final class UndoLog {
     Native.copyWords(row, tape.addressOfLast(position), bytes);
     UndoRun run = lastRun;
     if (run == null || run.table != table || run.end != position) {
+      if (position > MAX_RUN_START) {
+        throw new StorageFailure("this copy has used up its versions, and must be opened again", null);
+      }
       run = new UndoRun(table, position);
       openRuns.add(run);
       lastRun = run;
@@ -44,6 +51,28 @@ final class UndoLog {
       run.addDeletion(position);
     }
     return position;
+  }
+
+  /** Returns how many of the table's compact rows a caller may itself save from {@link #end} on. */
+  int compactRoom(Table table) {
+    UndoRun run = lastRun;
+    return run != null && run.table == table && run.end == tape.end()
+        ? tape.room() / Row.COMPACT_BYTES
+        : 0;
+  }
+
+  /** Returns what turns a position in that room into an address. */
+  long addressShift() {
+    return tape.addressOfLast(0);
+  }
+
+  /** Takes in what the caller has saved there, up to a position. */
+  void addCompact(long end) {
+    UndoRun run = lastRun;
+    if (run != null && end > tape.end()) {
+      var _ = tape.append((int) (end - tape.end()));
+      run.end = end;
+    }
   }
 
   long entry(long position) {
@@ -70,7 +99,7 @@ final class UndoLog {
   /** Returns the positions of the run's entries with versions from one up to before a mark. */
   long[] versionsIn(UndoRun run, long first, long mark, boolean withTombstones) {
 
-    long[] positions = new long[(int) ((run.end - run.start) / Row.HEADER_BYTES)];
+    long[] positions = new long[(int) ((run.end - run.start) / Row.COMPACT_BYTES)];
     int count = 0;
     for (long position = run.start; position < run.end; ) {
       long entry = entry(position);

@@ -67,7 +67,9 @@ final class VersionWriter {
       } else {
         Page page = scan.next(table, Page.MAX_ROWS);
         long oldestMark = epochs.getFirst().mark;
-        for (int i = 0; i < page.size(); i++) {
+        for (int i = records.writeCompact(page, 0, firstNewVersion, oldestMark);
+            i < page.size();
+            i = records.writeCompact(page, i + 1, firstNewVersion, oldestMark)) {
           long row = page.row(i);
           if (Row.version(row) >= oldestMark) {
             write(row, Row.NONE, records);

@@ -1,5 +1,6 @@
 package io.tidemark.storage.table;
 
+import io.tidemark.storage.format.Words;
 import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.types.BytesVector;
 import java.util.Arrays;
@@ -81,8 +82,8 @@ public final class Page {
     hashes = Arrays.copyOf(hashes, capacity);
   }
 
-  void prefetch() {
-    Prefetch.each(rows, 0, size, Row.USUAL_BYTES);
+  void prefetch(int bytes) {
+    Prefetch.each(rows, 0, size, bytes);
   }
 
   /** Puts another version of a row in its place, or {@link Row#NONE} until {@link #closeGaps}. */
@@ -104,12 +105,45 @@ public final class Page {
   public void copyTo(BytesVector keys, BytesVector values) {
     keys.reserve(keys.size + size);
     values.reserve(values.size + size);
-    for (int i = 0; i < size; i++) {
+    for (int i = copyCompact(0, keys, values); i < size; i = copyCompact(i + 1, keys, values)) {
       long row = rows[i];
       if (!Row.isDeleted(row)) {
         Row.addKey(row, keys);
         Row.addValue(row, values);
       }
     }
+  }
+
+  /** Appends rows up to the first that is not compact, and returns its index. */
+  private int copyCompact(int from, BytesVector keys, BytesVector values) {
+    keys.reserveBytes((size - from) * Row.MAX_COMPACT_LENGTH);
+    values.reserveBytes((size - from) * Row.MAX_COMPACT_LENGTH);
+    int keyAt = keys.used;
+    int valueAt = values.used;
+    int keyShift = keys.size - from;
+    int valueShift = values.size - from;
+    int i = from;
+    for (; i < size; i++) {
+      long row = rows[i];
+      long header = Row.header(row);
+      int keyLength = Row.keyLengthIn(header);
+      int length = Row.valueLengthIn(header);
+      if (Row.compactness(keyLength, length) < 0) {
+        break;
+      }
+      Words.loadShort(row + Row.HEADER_BYTES, keyLength, keys.data, keyAt);
+      keys.starts[keyShift + i] = keyAt;
+      keys.lengths[keyShift + i] = keyLength;
+      keyAt += keyLength;
+      Words.loadShort(Row.compactValue(row, keyLength), length, values.data, valueAt);
+      values.starts[valueShift + i] = valueAt;
+      values.lengths[valueShift + i] = length;
+      valueAt += length;
+    }
+    keys.used = keyAt;
+    values.used = valueAt;
+    keys.size = keyShift + i;
+    values.size = valueShift + i;
+    return i;
   }
 }

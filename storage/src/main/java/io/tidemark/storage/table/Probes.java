@@ -1,5 +1,6 @@
 package io.tidemark.storage.table;
 
+import io.tidemark.storage.format.Words;
 import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.types.BytesVector;
 import java.util.Arrays;
@@ -23,6 +24,7 @@ public final class Probes {
   private final int[] hashes;
   private int[] hintedStarts = {};
   private int hinted;
+  private int searchedSlot;
 
   public Probes(RowMap map, BytesVector keys) {
     this.map = map;
@@ -43,7 +45,7 @@ public final class Probes {
       hinted = end;
     }
     if (end - first > 1) {
-      Prefetch.each(hints, first, end, Row.USUAL_BYTES);
+      Prefetch.each(hints, first, end, map.bytesToPrefetch());
     }
     return end;
   }
@@ -55,6 +57,59 @@ public final class Probes {
       return hint;
     }
     return search(index);
+  }
+
+  /** Returns the key for which {@link #find} has just returned no row. */
+  public Key missedKey() {
+    return key;
+  }
+
+  /** Returns what {@link RowMap#add} needs for that key. */
+  public int missedSlot() {
+    return searchedSlot;
+  }
+
+  /** As {@link #find}, for a key since whose first {@link #prepare} the map has not changed. */
+  public long findUnchanged(int index) {
+    return hints[index] == Row.VACANT ? Row.NONE : find(index);
+  }
+
+  /**
+   * Appends the values of prepared keys, for as long as their hints are compact rows of versions
+   * before the mark. Returns the index of the first other key.
+   */
+  public int addCompactValues(int from, int to, long mark, BytesVector values) {
+    values.reserveBytes((to - from) * Row.MAX_COMPACT_LENGTH);
+    int at = values.used;
+    int shift = values.size - from;
+    int i = from;
+    for (; i < to; i++) {
+      long row = hints[i];
+      long header = Row.header(row);
+      int keyLength = keys.lengths[i];
+      int length = Row.valueLengthIn(header);
+      if (Row.compactness(keyLength, length) < 0
+          || Row.versionIn(header) >= mark
+          || !Row.hasCompactKey(row, header, keys.data, keys.starts[i], keyLength)) {
+        break;
+      }
+      Words.loadShort(Row.compactValue(row, keyLength), length, values.data, at);
+      values.starts[shift + i] = at;
+      values.lengths[shift + i] = length;
+      at += length;
+    }
+    values.used = at;
+    values.size = shift + i;
+    return i;
+  }
+
+  /** Returns for each prepared key a readable cell, which is its row if it holds the key. */
+  public long[] hints() {
+    return hints;
+  }
+
+  public BytesVector keys() {
+    return keys;
   }
 
   /** Returns one of the keys, which is good until the next call. */
@@ -88,8 +143,8 @@ public final class Probes {
   }
 
   private long search(int index) {
-    int slot = map.seek(keyAt(index));
-    return slot < 0 ? Row.NONE : map.row(slot);
+    searchedSlot = map.seek(keyAt(index));
+    return searchedSlot < 0 ? Row.NONE : map.row(searchedSlot);
   }
 
   private void findHomes(int first, int end) {

@@ -7,11 +7,16 @@ import io.tidemark.types.BytesVector;
 import java.lang.foreign.Arena;
 
 /**
- * The layout of a row off the heap. Key and value are each padded with zeros to whole words.
+ * The layout of a row off the heap. Key and value are each padded with zeros to whole words. A
+ * length that does not fit the header takes a word of its own.
  *
  * <pre>
- * version: 8 | key length: 4 | value length: 4 | key | value
+ * row:    header: 8 | [key length: 8] | key | [value length: 8] | value
+ * header: version: 53 bits | value length plus one: 6 bits | key length: 5 bits
  * </pre>
+ *
+ * Most rows of aggregates are <i>compact</i>: they have a key of one or two words, and take the
+ * least size, which is half a cache line. The hot loops read those by their header alone.
  */
 public final class Row {
   /** The address that stands for no row. */
@@ -20,50 +25,117 @@ public final class Row {
   /** The value length of a tombstone. */
   public static final int DELETED = -1;
 
-  public static final int HEADER_BYTES = 16;
+  public static final int HEADER_BYTES = Long.BYTES;
+  public static final int COMPACT_BYTES = 4 * Long.BYTES;
 
-  /** How much of a row is prefetched. */
+  /** The longest key or value of a compact row. */
+  public static final int MAX_COMPACT_LENGTH = 2 * Long.BYTES;
+
+  /** How much of a row is prefetched where rows are not compact. */
   public static final int USUAL_BYTES = 56;
+
+  private static final int KEY_BITS = 5;
+  private static final int VERSION_SHIFT = KEY_BITS + 6;
+  private static final int LENGTHS = (1 << VERSION_SHIFT) - 1;
+  private static final int LONG_KEY = (1 << KEY_BITS) - 1;
+  private static final int LONG_VALUE = (LENGTHS >>> KEY_BITS) - 1;
+  private static final int MAX_SHORT_VALUE = LONG_VALUE & -Long.BYTES;
+
+  public static final long MAX_VERSION = -1L >>> VERSION_SHIFT;
 
   /** A cell that never holds a key. */
   static final long VACANT =
       Arena.global().allocate(Memory.CACHE_LINE_BYTES).fill((byte) -1).address();
 
-  private static final int KEY_LENGTH = 8;
-  private static final int VALUE_LENGTH = 12;
-
   private Row() {}
 
-  public static long version(long row) {
+  public static long header(long row) {
     return Native.getLong(row);
   }
 
+  /** Returns the header of a compact row. */
+  public static long header(long version, int keyLength, int valueLength) {
+    return version << VERSION_SHIFT | (valueLength + 1) << KEY_BITS | keyLength;
+  }
+
+  public static long versionIn(long header) {
+    return header >>> VERSION_SHIFT;
+  }
+
+  /** Returns the key's length, or more than a compact row's if it has a word of its own. */
+  public static int keyLengthIn(long header) {
+    return (int) header & LONG_KEY;
+  }
+
+  /** Returns the value's length, or more than a compact row's if it has a word of its own. */
+  public static int valueLengthIn(long header) {
+    return (((int) header & LENGTHS) >>> KEY_BITS) - 1;
+  }
+
+  /** Returns a number that is negative unless these are the lengths of a compact row. */
+  public static int compactness(int keyLength, int valueLength) {
+    return (keyLength - 1)
+        | (valueLength - 1)
+        | (COMPACT_BYTES - HEADER_BYTES - Words.padded(keyLength) - valueLength);
+  }
+
+  /** Returns the address of a compact row's value. */
+  public static long compactValue(long row, int keyLength) {
+    return row + HEADER_BYTES + Words.padded(keyLength);
+  }
+
+  /** Returns the address of a compact row's last word, which is its value's second if it has two. */
+  public static long lastCompactWord(long row) {
+    return row + COMPACT_BYTES - Long.BYTES;
+  }
+
+  /** Tells whether a cell holds this key, whose length must be that of a compact row's. */
+  public static boolean hasCompactKey(long cell, long header, byte[] data, int at, int length) {
+    return keyLengthIn(header) == length
+        && Native.getLong(cell + HEADER_BYTES) == Words.read(data, at, length)
+        && (length <= Long.BYTES
+            || Native.getLong(cell + HEADER_BYTES + Long.BYTES)
+                == Words.read(data, at + Long.BYTES, length - Long.BYTES));
+  }
+
+  public static long version(long row) {
+    return versionIn(header(row));
+  }
+
   public static void setVersion(long row, long version) {
-    Native.putLong(row, version);
+    Native.putLong(row, version << VERSION_SHIFT | (header(row) & LENGTHS));
   }
 
   public static int keyLength(long row) {
-    return Native.getInt(row + KEY_LENGTH);
+    int length = keyLengthIn(header(row));
+    return length != LONG_KEY ? length : Native.getInt(row + HEADER_BYTES);
   }
 
   public static int valueLength(long row) {
-    return Native.getInt(row + VALUE_LENGTH);
+    int length = valueLengthIn(header(row));
+    return length != LONG_VALUE ? length : Native.getInt(afterKey(row));
   }
 
+  /** Sets the length, for which the cell must have room. That may move {@link #value}. */
   public static void setValueLength(long row, int length) {
-    Native.putInt(row + VALUE_LENGTH, length);
+    int field = length;
+    if (length > MAX_SHORT_VALUE) {
+      field = LONG_VALUE;
+      Native.putLong(afterKey(row), length);
+    }
+    Native.putLong(row, header(row) & ~(LENGTHS - LONG_KEY) | (field + 1) << KEY_BITS);
   }
 
   public static boolean isDeleted(long row) {
-    return valueLength(row) == DELETED;
+    return valueLengthIn(header(row)) == DELETED;
   }
 
   public static long key(long row) {
-    return row + HEADER_BYTES;
+    return row + (keyLengthIn(header(row)) == LONG_KEY ? HEADER_BYTES + Long.BYTES : HEADER_BYTES);
   }
 
   public static long value(long row) {
-    return key(row) + Words.padded(keyLength(row));
+    return afterKey(row) + (valueLengthIn(header(row)) == LONG_VALUE ? Long.BYTES : 0);
   }
 
   public static int bytes(long row) {
@@ -71,12 +143,22 @@ public final class Row {
   }
 
   public static int bytes(int keyLength, int valueLength) {
-    return HEADER_BYTES + Words.padded(keyLength) + Words.padded(valueLength);
+    return Math.max(
+        COMPACT_BYTES,
+        HEADER_BYTES
+            + Words.padded(keyLength)
+            + (keyLength >= LONG_KEY ? Long.BYTES : 0)
+            + Words.padded(valueLength)
+            + (valueLength > MAX_SHORT_VALUE ? Long.BYTES : 0));
   }
 
   /** Returns the bytes of key and value alone, or none for a tombstone. */
   public static int dataBytes(long row) {
-    return isDeleted(row) ? 0 : keyLength(row) + valueLength(row);
+    return dataBytes(keyLength(row), valueLength(row));
+  }
+
+  public static int dataBytes(int keyLength, int valueLength) {
+    return valueLength == DELETED ? 0 : keyLength + valueLength;
   }
 
   /** Overwrites a row that has the same key and enough room. */
@@ -104,16 +186,16 @@ public final class Row {
     return keyLength(cell) == length && Words.equal(key(cell), data, at, length);
   }
 
-  /** Makes a cell hold no key. */
+  /** Makes a cell hold no key. Only its first two words are taken. */
   static void vacate(long cell) {
-    Native.putInt(cell + KEY_LENGTH, -1);
+    Native.putLong(cell, -1);
+    Native.putLong(cell + HEADER_BYTES, -1);
   }
 
   /** Writes a tombstone of version zero. */
   static void initialize(long row, Key key) {
-    setVersion(row, 0);
-    Native.putInt(row + KEY_LENGTH, key.length);
-    setValueLength(row, DELETED);
+    Native.putLong(row, Math.min(key.length, LONG_KEY));
+    Native.putLong(row + HEADER_BYTES, key.length);
     Words.store(key.data, key.offset, key.length, key(row));
   }
 
@@ -130,6 +212,10 @@ public final class Row {
 
   static int compareWords(long left, long right) {
     return Long.compareUnsigned(Long.reverseBytes(left), Long.reverseBytes(right));
+  }
+
+  private static long afterKey(long row) {
+    return key(row) + Words.padded(keyLength(row));
   }
 
   private static void add(long address, int length, BytesVector vector) {

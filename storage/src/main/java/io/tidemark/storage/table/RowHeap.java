@@ -12,6 +12,11 @@ final class RowHeap {
   private static final int MAX_REUSED_WORDS = 32;
   private static final long MAX_POSITION = Integer.toUnsignedLong(NO_CELL) * Long.BYTES;
 
+  private static final int ALIGNED_CELLS = 4;
+
+  /** Where a free cell holds the next one's reference. */
+  private static final int LINK = 2 * Long.BYTES;
+
   private final Tape tape;
 
   /** For each size in words, a list that is linked through its cells. */
@@ -33,9 +38,22 @@ final class RowHeap {
     int words = bytes / Long.BYTES;
     if (words <= MAX_REUSED_WORDS && freeCells[words] != NO_CELL) {
       int reference = freeCells[words];
-      freeCells[words] = Native.getInt(address(reference));
+      freeCells[words] = Native.getInt(address(reference) + LINK);
       return reference;
     }
+    int misalignment = (int) (tape.end() % Row.COMPACT_BYTES);
+    if (bytes != Row.COMPACT_BYTES || misalignment == 0) {
+      return append(bytes);
+    }
+    // A compact row never straddles cache lines. A few cells at once spread what that wastes.
+    var _ = tape.append(-misalignment & (Row.COMPACT_BYTES - 1));
+    for (int i = 1; i < ALIGNED_CELLS; i++) {
+      addFree(append(bytes), words);
+    }
+    return append(bytes);
+  }
+
+  private int append(int bytes) {
     long position = tape.append(bytes);
     if (position >= MAX_POSITION) {
       throw new StorageFailure("a table has more than 32 GiB of rows in one shard", null);
@@ -46,11 +64,15 @@ final class RowHeap {
   void release(int reference) {
     long row = address(reference);
     int bytes = Row.bytes(row);
-    Row.vacate(row);
     usedBytes -= bytes;
-    int words = bytes / Long.BYTES;
+    addFree(reference, bytes / Long.BYTES);
+  }
+
+  private void addFree(int reference, int words) {
+    long cell = address(reference);
+    Row.vacate(cell);
     if (words <= MAX_REUSED_WORDS) {
-      Native.putInt(row, freeCells[words]);
+      Native.putInt(cell + LINK, freeCells[words]);
       freeCells[words] = reference;
     }
   }

@@ -136,7 +136,7 @@ public final class RowMap {
       int found = after == null ? ~0 : seek(newKey().set(after));
       page.fill(index, found < 0 ? ~found : found + 1, heap);
     }
-    page.prefetch();
+    page.prefetch(bytesToPrefetch());
   }
 
   public void free() {
@@ -145,6 +145,11 @@ public final class RowMap {
     if (order != null) {
       order.free();
     }
+  }
+
+  /** Returns how much of each row is worth fetching ahead. A compact one lies in a single line. */
+  int bytesToPrefetch() {
+    return heap.usedBytes() <= (Row.COMPACT_BYTES + 1L) * size() ? Long.BYTES : Row.USUAL_BYTES;
   }
 
   private long initialize(int reference, Key key) {

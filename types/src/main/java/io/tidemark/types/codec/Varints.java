@@ -45,6 +45,16 @@ public final class Varints {
     return unsigned(data, at + 1, bytes) | (-1L << (Byte.SIZE * bytes - 1) << 1);
   }
 
+  /** Returns the one byte of a number from 0 to 127. */
+  public static byte small(int value) {
+    return (byte) (value + ZERO_TAG);
+  }
+
+  /** Reads a number from 0 to 127, which has one byte. Any other reads as outside that range. */
+  public static int readSmall(byte[] data, int at) {
+    return (data[at] & 0xff) - ZERO_TAG;
+  }
+
   /** Returns whether a value starts here, rather than the mark of a NULL. */
   static boolean startsAt(byte[] data, int at) {
     return data[at] != 0 && data[at] != -1;
