@@ -1,18 +1,18 @@
 package io.tidemark.dataflow.exchange;
 
+import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Varint;
-import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.types.Vector;
-import java.util.Arrays;
 
 /** Joins the blocks of {@link BlockWriter}s into vectors. */
 public final class BlockReader {
-  private final Strips[] columns;
+  private final Strips strips = new Strips();
+  private final BlockLayout layout;
+  private byte[] packed = {};
   private int size;
 
   public BlockReader(int columnCount) {
-    columns = new Strips[columnCount];
-    Arrays.setAll(columns, _ -> new Strips());
+    layout = new BlockLayout(columnCount);
   }
 
   /** Returns the number under which a block was sent. */
@@ -33,42 +33,36 @@ public final class BlockReader {
     return size;
   }
 
-  public void add(Records blocks, int block) {
+  /** Adds a block's rows and returns true, unless their layout is not that of the rows so far. */
+  public boolean add(Records blocks, int block) {
     byte[] data = blocks.values.data;
     int at = blocks.values.starts[block];
     int rows = Records.intAt(data, at);
     at += Varint.length(data, at);
-    for (Strips column : columns) {
-      int written = data[at++] & 0xff;
-      column.extend(rows, written);
-      for (int left = written; left != 0; left &= left - 1) {
-        at = unpack(data, at, column.strip(Integer.numberOfTrailingZeros(left)), rows);
+    if (!layout.isAt(data, at)) {
+      if (size > 0) {
+        return false;
       }
+      layout.read(data, at);
     }
+    int rowBytes = layout.rowBytes;
+    if (packed.length < (size + rows) * rowBytes + Long.BYTES) {
+      packed = Scratch.atLeast(packed, (size + rows) * rowBytes + Long.BYTES);
+    }
+    System.arraycopy(data, at + layout.encoded().length, packed, size * rowBytes, rows * rowBytes);
     size += rows;
-  }
-
-  private int unpack(byte[] data, int start, long[] values, int rows) {
-    int width = data[start];
-    int baseBytes = Varint.length(data, start + 1);
-    long base = Varint.unzigzag(Varint.read(data, start + 1, baseBytes));
-    int at = start + 1 + baseBytes;
-    if (width == 0) {
-      Arrays.fill(values, size, size + rows, base);
-      return at;
-    }
-    long mask = -1L >>> (Long.SIZE - Byte.SIZE * width);
-    for (int row = size; row < size + rows; row++, at += width) {
-      values[row] = base + (Words.loadWithin(data, at) & mask);
-    }
-    return at;
+    return true;
   }
 
   /** Replaces the vectors' rows with those of the blocks, and forgets them. */
   public void drainTo(Vector[] vectors) {
-    for (int column = 0; column < columns.length; column++) {
-      columns[column].restore(vectors[column]);
-      columns[column].clear();
+    for (int column = 0; column < vectors.length; column++) {
+      strips.beginJoin(vectors[column], size, layout.inUse[column]);
+      for (int left = layout.inUse[column]; left != 0; left &= left - 1) {
+        int strip = Integer.numberOfTrailingZeros(left);
+        layout.unpack(column, strip, packed, size, strips.strip(strip));
+      }
+      strips.join(vectors[column]);
     }
     size = 0;
   }

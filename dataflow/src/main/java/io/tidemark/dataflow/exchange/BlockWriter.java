@@ -1,35 +1,40 @@
 package io.tidemark.dataflow.exchange;
 
 import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.dataflow.bytes.Varint;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.types.Vector;
 import java.util.Arrays;
 
 /**
- * Collects rows, and packs them by column into one block for each shard. That costs a load and a
- * store for each value, a fraction of what a record for each row does.
+ * Collects rows, and sends one block of them to each shard. Rows are packed to a fixed width as
+ * they come, a column at a time, so that dealing them out is one short copy each. The layout only
+ * widens, and a reader can join all the blocks that share it.
  *
  * <pre>
- * block:  rows | column...
- * column: a bit for each of its {@link Strips} that follows | strip...
- * strip:  width in bytes | least value | each value less that, in so many bytes
+ * block: number of rows | {@link BlockLayout} | row...
  * </pre>
  */
 public final class BlockWriter {
-  private static final int STRIP_HEADER_BYTES = 1 + Varint.MAX_BYTES;
-
+  private final Outbox outbox;
+  private final int channel;
+  private final int number;
   private final Strips[] columns;
-  private final long[] bases;
-  private final int[] widths;
+  private final BlockLayout layout;
+
+  /** Each row is followed by room for the word that its last value is stored with. */
+  private byte[] packed = {};
+
   private int[] shards = {};
   private int size;
 
-  public BlockWriter(int columnCount) {
+  /** Makes a writer whose blocks are sent as records with this number for their key. */
+  public BlockWriter(int columnCount, Outbox outbox, int channel, int number) {
+    this.outbox = outbox;
+    this.channel = channel;
+    this.number = number;
     columns = new Strips[columnCount];
     Arrays.setAll(columns, _ -> new Strips());
-    bases = new long[columnCount * Strips.MAX_COUNT];
-    widths = new int[bases.length];
+    layout = new BlockLayout(columnCount);
   }
 
   public int size() {
@@ -38,13 +43,17 @@ public final class BlockWriter {
 
   /** Adds rows and returns true, unless they have long strings, wide numerics or objects. */
   public boolean add(Vector[] vectors, int rows, int[] rowShards) {
-    for (Vector vector : vectors) {
-      if (!Strips.canHold(vector, rows)) {
+    if (rows == 0) {
+      return true;
+    }
+    for (int column = 0; column < columns.length; column++) {
+      if (!columns[column].split(vectors[column], rows, layout.inUse[column])) {
         return false;
       }
     }
-    for (int column = 0; column < columns.length; column++) {
-      columns[column].append(vectors[column], rows);
+    while (!pack(rows)) {
+      drain();
+      widen(rows);
     }
     shards = Scratch.atLeast(shards, size + rows);
     System.arraycopy(rowShards, 0, shards, size, rows);
@@ -52,59 +61,48 @@ public final class BlockWriter {
     return true;
   }
 
-  /** Sends the blocks, as records whose key is a number, and forgets the rows. */
-  public void drainTo(Outbox outbox, int channel, int number) {
-    if (size == 0) {
-      return;
+  /** Sends the blocks, and forgets the rows. */
+  public void drain() {
+    if (size > 0) {
+      outbox.sendBlocks(
+          channel,
+          number,
+          new Outbox.Blocks(layout.encoded(), layout.rowBytes, packed, stride()),
+          shards,
+          size);
+      size = 0;
     }
-    int rowBytes = 0;
+  }
+
+  private int stride() {
+    return layout.rowBytes + Long.BYTES - 1;
+  }
+
+  private boolean pack(int rows) {
+    packed = Scratch.atLeast(packed, (size + rows) * stride() + Words.SLACK);
     for (int column = 0; column < columns.length; column++) {
-      for (int left = columns[column].inUse(); left != 0; left &= left - 1) {
-        rowBytes += measure(column, Integer.numberOfTrailingZeros(left));
+      Strips strips = columns[column];
+      if (strips.inUse() != layout.inUse[column]) {
+        return false;
       }
-    }
-    int headerBytes = Varint.MAX_BYTES + columns.length + bases.length * STRIP_HEADER_BYTES;
-    outbox.sendBlocks(
-        channel, number, shards, size, new Outbox.Blocks(headerBytes, rowBytes, this::write));
-    for (Strips column : columns) {
-      column.clear();
-    }
-    size = 0;
-  }
-
-  private int measure(int column, int strip) {
-    long[] values = columns[column].strip(strip);
-    long least = Long.MAX_VALUE;
-    long most = Long.MIN_VALUE;
-    for (int row = 0; row < size; row++) {
-      least = Math.min(least, values[row]);
-      most = Math.max(most, values[row]);
-    }
-    int width = Long.BYTES - Long.numberOfLeadingZeros(most - least) / Byte.SIZE;
-    bases[column * Strips.MAX_COUNT + strip] = least;
-    widths[column * Strips.MAX_COUNT + strip] = width;
-    return width;
-  }
-
-  private int write(byte[] out, int start, int[] rows, int from, int to) {
-    int at = Varint.write(out, start, to - from);
-    for (int column = 0; column < columns.length; column++) {
-      int inUse = columns[column].inUse();
-      out[at++] = (byte) inUse;
-      for (int left = inUse; left != 0; left &= left - 1) {
+      for (int left = strips.inUse(); left != 0; left &= left - 1) {
         int strip = Integer.numberOfTrailingZeros(left);
-        long base = bases[column * Strips.MAX_COUNT + strip];
-        int width = widths[column * Strips.MAX_COUNT + strip];
-        out[at] = (byte) width;
-        at = Varint.write(out, at + 1, Varint.zigzag(base));
-        if (width > 0) {
-          long[] values = columns[column].strip(strip);
-          for (int i = from; i < to; i++, at += width) {
-            Words.store(out, at, values[rows[i]] - base);
-          }
+        if (!layout.pack(
+            column, strip, strips.strip(strip), rows, packed, size * stride(), stride())) {
+          return false;
         }
       }
     }
-    return at;
+    return true;
+  }
+
+  private void widen(int rows) {
+    for (int column = 0; column < columns.length; column++) {
+      for (int left = columns[column].inUse(); left != 0; left &= left - 1) {
+        int strip = Integer.numberOfTrailingZeros(left);
+        layout.widen(column, strip, columns[column].strip(strip), rows);
+      }
+    }
+    layout.finish();
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.dataflow.exchange;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.bytes.Varint;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.types.BytesVector;
 import java.util.ArrayList;
@@ -44,30 +45,53 @@ public final class Outbox {
   }
 
   /**
-   * Writes the rows of one shard as a block.
-   *
-   * @param headerBytes the most that a block takes besides its rows
+   * Rows of one width that lie a stride apart, and the bytes that each block of them begins with.
    */
-  record Blocks(int headerBytes, int rowBytes, Writer writer) {
-    interface Writer {
-      /** Writes the rows {@code rows[from..to)}, and returns the position after them. */
-      int write(byte[] out, int at, int[] rows, int from, int to);
-    }
-  }
+  record Blocks(byte[] layout, int rowBytes, byte[] rows, int stride) {}
 
   /** Sends each shard's rows as the value of one record, whose key is a number. */
-  void sendBlocks(int channel, int number, int[] shards, int rowCount, Blocks blocks) {
-    sortByShard(shards, rowCount);
-    int overhead = Records.MAX_HEADER_BYTES + blocks.headerBytes() + Words.SLACK;
-    reserve(rowCount * blocks.rowBytes() + overhead);
-    for (int shard = 0, from = 0; from < rowCount; from = shardEnds[shard++]) {
-      int to = shardEnds[shard];
-      if (to > from) {
-        buffer = Scratch.atLeast(buffer, used + (to - from) * blocks.rowBytes() + overhead);
+  void sendBlocks(int channel, int number, Blocks blocks, int[] shards, int rowCount) {
+    int rowBytes = blocks.rowBytes;
+    int overhead =
+        Records.MAX_HEADER_BYTES + 2 * Varint.MAX_BYTES + blocks.layout.length + Words.SLACK;
+    reserve(rowCount * rowBytes + Math.min(rowCount, shardCount) * overhead);
+    int[] cursors = shardEnds;
+    Arrays.fill(cursors, 0);
+    for (int row = 0; row < rowCount; row++) {
+      cursors[shards[row]]++;
+    }
+    for (int shard = 0; shard < shardCount; shard++) {
+      int rows = cursors[shard];
+      if (rows > 0) {
         int start = Records.beginOpen(buffer, used, channel, number);
-        int end = blocks.writer().write(buffer, start, sortedRows, from, to);
+        int at = Varint.write(buffer, start, rows);
+        System.arraycopy(blocks.layout, 0, buffer, at, blocks.layout.length);
+        cursors[shard] = at + blocks.layout.length;
+        // Rows are copied in whole words, which must not reach the next block.
+        int end = cursors[shard] + rows * rowBytes + Long.BYTES - 1;
         Records.endOpen(buffer, used, end - start);
         endRun(shard, end);
+      }
+    }
+    deal(blocks, shards, rowCount, cursors);
+  }
+
+  private void deal(Blocks blocks, int[] shards, int rowCount, int[] cursors) {
+    byte[] rows = blocks.rows;
+    byte[] out = buffer;
+    int rowBytes = blocks.rowBytes;
+    int stride = blocks.stride;
+    for (int row = 0, from = 0; rowBytes > 0 && row < rowCount; row++, from += stride) {
+      int at = cursors[shards[row]];
+      cursors[shards[row]] = at + rowBytes;
+      Words.store(out, at, Words.loadWithin(rows, from));
+      if (rowBytes > Long.BYTES) {
+        Words.store(out, at + Long.BYTES, Words.loadWithin(rows, from + Long.BYTES));
+        if (rowBytes > Words.SLACK) {
+          for (int done = Words.SLACK; done < rowBytes; done += Long.BYTES) {
+            Words.store(out, at + done, Words.loadWithin(rows, from + done));
+          }
+        }
       }
     }
   }

@@ -8,11 +8,10 @@ import io.tidemark.types.DoubleVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.Vector;
-import java.util.Arrays;
 
 /**
  * One column as a few strips of longs: its NULLs, its numbers or lengths, and then its scales or
- * the words of its strings. A strip that is not in use stands for zeros.
+ * the words of its strings.
  */
 final class Strips {
   static final int MAX_COUNT = 8;
@@ -23,24 +22,11 @@ final class Strips {
   private static final int MAX_STRING_BYTES = (MAX_COUNT - FIRST_EXTRA) * Long.BYTES;
 
   private final long[][] strips = new long[MAX_COUNT][0];
-  private int inUse;
-  private int size;
 
-  /** Returns whether strips can hold a column's first rows. */
-  static boolean canHold(Vector column, int rows) {
-    return switch (column) {
-      case LongVector _, DoubleVector _ -> true;
-      case DecimalVector decimals -> {
-        int signs = 0;
-        for (int row = 0; row < rows; row++) {
-          signs |= decimals.scales[row];
-        }
-        yield signs >= 0;
-      }
-      case BytesVector strings -> longest(strings, rows) <= MAX_STRING_BYTES;
-      case ObjectVector _ -> false;
-    };
-  }
+  /** The main strip: the column's own array, if it has one of longs. */
+  private long[] main = {};
+
+  private int inUse;
 
   /** Returns a bit for each strip that is in use. */
   int inUse() {
@@ -48,124 +34,154 @@ final class Strips {
   }
 
   long[] strip(int number) {
-    return strips[number];
+    return number == MAIN ? main : strips[number];
   }
 
-  void clear() {
-    inUse = 0;
-    size = 0;
-  }
-
-  /** Adds rows. The caller writes their part of the strips that are named, and the rest is zero. */
-  void extend(int rows, int written) {
-    for (int left = inUse | written; left != 0; left &= left - 1) {
-      int number = Integer.numberOfTrailingZeros(left);
-      if (strips[number].length < size + rows) {
-        strips[number] = Scratch.atLeast(strips[number], size + rows);
-      }
-      if ((inUse >> number & 1) == 0) {
-        Arrays.fill(strips[number], 0, size, 0);
-      } else if ((written >> number & 1) == 0) {
-        Arrays.fill(strips[number], size, size + rows, 0);
+  /**
+   * Becomes a column's first rows and returns true, unless strips cannot hold them.
+   *
+   * @param required strips to have in use in any case
+   */
+  boolean split(Vector column, int rows, int required) {
+    use(column, rows, required | 1 << MAIN | (column.hasNulls ? 1 << NULLS : 0));
+    boolean fits =
+        switch (column) {
+          case LongVector _ -> true;
+          case DoubleVector doubles -> {
+            for (int row = 0; row < rows; row++) {
+              main[row] = Double.doubleToRawLongBits(doubles.values[row]);
+            }
+            yield true;
+          }
+          case DecimalVector decimals -> splitScales(decimals.scales, rows);
+          case BytesVector strings -> splitStrings(strings, rows);
+          case ObjectVector _ -> false;
+        };
+    if ((inUse >> NULLS & 1) != 0) {
+      long[] nulls = strips[NULLS];
+      for (int row = 0; row < rows; row++) {
+        nulls[row] = column.nulls[row] ? 1 : 0;
       }
     }
-    inUse |= written;
-    size += rows;
+    return fits;
   }
 
-  void append(Vector column, int rows) {
-    int at = size;
-    int extras =
-        column instanceof BytesVector strings
-            ? Math.ceilDiv(longest(strings, rows), Long.BYTES)
-            : column instanceof DecimalVector ? 1 : 0;
-    extend(rows, (1 << (FIRST_EXTRA + extras)) - (column.hasNulls ? 1 : 2));
-    long[] main = strips[MAIN];
-    switch (column) {
-      case LongVector longs -> System.arraycopy(longs.values, 0, main, at, rows);
-      case DoubleVector doubles -> {
-        for (int row = 0; row < rows; row++) {
-          main[at + row] = Double.doubleToRawLongBits(doubles.values[row]);
-        }
-      }
-      case DecimalVector decimals -> {
-        System.arraycopy(decimals.unscaled, 0, main, at, rows);
-        for (int row = 0; row < rows; row++) {
-          strips[FIRST_EXTRA][at + row] = decimals.scales[row];
-        }
-      }
-      case BytesVector strings -> appendStrings(strings, at, rows, extras);
-      case ObjectVector _ -> throw new IllegalArgumentException("strips cannot hold objects");
-    }
-    for (int row = 0; column.hasNulls && row < rows; row++) {
-      strips[NULLS][at + row] = column.nulls[row] ? 1 : 0;
-    }
-  }
-
-  private void appendStrings(BytesVector strings, int at, int rows, int wordCount) {
-    long[] lengths = strips[MAIN];
+  private boolean splitScales(byte[] scales, int rows) {
+    long[] strip = add(FIRST_EXTRA, rows);
+    int signs = 0;
     for (int row = 0; row < rows; row++) {
-      lengths[at + row] = strings.nulls[row] ? 0 : strings.lengths[row];
+      strip[row] = scales[row];
+      signs |= scales[row];
     }
+    return signs >= 0;
+  }
+
+  private boolean splitStrings(BytesVector strings, int rows) {
+    long[] lengths = main;
+    int longest = 0;
+    if (strings.hasNulls) {
+      for (int row = 0; row < rows; row++) {
+        lengths[row] = strings.nulls[row] ? 0 : strings.lengths[row];
+        longest = Math.max(longest, (int) lengths[row]);
+      }
+    } else {
+      for (int row = 0; row < rows; row++) {
+        lengths[row] = strings.lengths[row];
+      }
+      for (int row = 0; row < rows; row++) {
+        longest = Math.max(longest, strings.lengths[row]);
+      }
+    }
+    if (longest > MAX_STRING_BYTES) {
+      return false;
+    }
+    int wordCount = Math.max(wordCount(), Math.ceilDiv(longest, Long.BYTES));
     for (int word = 0; word < wordCount; word++) {
-      long[] words = strips[FIRST_EXTRA + word];
+      long[] words = add(FIRST_EXTRA + word, rows);
       int skipped = word * Long.BYTES;
       for (int row = 0; row < rows; row++) {
-        int left = Math.max(0, (int) lengths[at + row] - skipped);
-        words[at + row] = Words.prefix(strings.data, strings.starts[row] + skipped, left);
+        int left = Math.max(0, (int) lengths[row] - skipped);
+        words[row] = Words.prefix(strings.data, strings.starts[row] + skipped, left);
       }
     }
+    return true;
   }
 
-  /** Replaces a vector's rows with these. */
-  void restore(Vector column) {
-    column.reset(size);
-    long[] main = strips[MAIN];
+  /** Gives a column this many rows. The caller fills the strips, and then calls {@link #join}. */
+  void beginJoin(Vector column, int rows, int filled) {
+    column.reset(rows);
+    use(column, rows, filled);
+  }
+
+  void join(Vector column) {
+    int rows = column.size;
     switch (column) {
-      case LongVector longs -> System.arraycopy(main, 0, longs.values, 0, size);
+      case LongVector _ -> {}
       case DoubleVector doubles -> {
-        for (int row = 0; row < size; row++) {
+        for (int row = 0; row < rows; row++) {
           doubles.values[row] = Double.longBitsToDouble(main[row]);
         }
       }
       case DecimalVector decimals -> {
-        System.arraycopy(main, 0, decimals.unscaled, 0, size);
-        for (int row = 0; row < size; row++) {
-          decimals.scales[row] = (byte) strips[FIRST_EXTRA][row];
+        long[] scales = strips[FIRST_EXTRA];
+        for (int row = 0; row < rows; row++) {
+          decimals.scales[row] = (byte) scales[row];
         }
       }
-      case BytesVector strings -> restoreStrings(strings);
+      case BytesVector strings -> joinStrings(strings, rows);
       case ObjectVector _ -> throw new IllegalArgumentException("strips cannot hold objects");
     }
     column.hasNulls = (inUse >> NULLS & 1) != 0;
-    for (int row = 0; column.hasNulls && row < size; row++) {
-      column.nulls[row] = strips[NULLS][row] != 0;
-    }
-  }
-
-  private void restoreStrings(BytesVector strings) {
-    int wordCount = Integer.bitCount(inUse >> FIRST_EXTRA);
-    int stride = wordCount * Long.BYTES;
-    strings.reserveBytes(stride * size + Words.SLACK);
-    strings.used = stride * size;
-    long[] lengths = strips[MAIN];
-    for (int row = 0; row < size; row++) {
-      strings.starts[row] = row * stride;
-      strings.lengths[row] = (int) lengths[row];
-    }
-    for (int word = 0; word < wordCount; word++) {
-      long[] words = strips[FIRST_EXTRA + word];
-      for (int row = 0; row < size; row++) {
-        Words.store(strings.data, row * stride + word * Long.BYTES, words[row]);
+    if (column.hasNulls) {
+      long[] nulls = strips[NULLS];
+      for (int row = 0; row < rows; row++) {
+        column.nulls[row] = nulls[row] != 0;
       }
     }
   }
 
-  private static int longest(BytesVector strings, int rows) {
-    int longest = 0;
+  private void joinStrings(BytesVector strings, int rows) {
+    int wordCount = wordCount();
+    int stride = wordCount * Long.BYTES;
+    strings.reserveBytes(stride * rows + Words.SLACK);
+    strings.used = stride * rows;
+    long[] lengths = main;
     for (int row = 0; row < rows; row++) {
-      longest = Math.max(longest, strings.lengths[row]);
+      strings.lengths[row] = (int) lengths[row];
     }
-    return longest;
+    for (int row = 0; row < rows; row++) {
+      strings.starts[row] = row * stride;
+    }
+    for (int word = 0; word < wordCount; word++) {
+      long[] words = strips[FIRST_EXTRA + word];
+      for (int row = 0, at = word * Long.BYTES; row < rows; row++, at += stride) {
+        Words.store(strings.data, at, words[row]);
+      }
+    }
+  }
+
+  private int wordCount() {
+    return Integer.bitCount(inUse >> FIRST_EXTRA);
+  }
+
+  private void use(Vector column, int rows, int numbers) {
+    inUse = numbers;
+    for (int left = numbers & ~(1 << MAIN); left != 0; left &= left - 1) {
+      var _ = add(Integer.numberOfTrailingZeros(left), rows);
+    }
+    main =
+        switch (column) {
+          case LongVector longs -> longs.values;
+          case DecimalVector decimals -> decimals.unscaled;
+          default -> add(MAIN, rows);
+        };
+  }
+
+  private long[] add(int number, int rows) {
+    inUse |= 1 << number;
+    if (strips[number].length < rows) {
+      strips[number] = Scratch.atLeast(strips[number], rows);
+    }
+    return strips[number];
   }
 }

@@ -25,8 +25,6 @@ final class Shipper {
   private static final int MAX_ROWS = 32 << 10;
   private static final int TYPICAL_ROW_BYTES = 16;
 
-  private final Route route;
-  private final Outbox outbox;
   private final Partitioner partitioner;
   private final int fullRows;
   private final KeyCodec keyCodec;
@@ -37,8 +35,6 @@ final class Shipper {
   private final BlockWriter blocks;
 
   Shipper(Route route, Node.Grouping node, Outbox outbox, Partitioner partitioner, int shardCount) {
-    this.route = route;
-    this.outbox = outbox;
     this.partitioner = partitioner;
     fullRows = Math.min(MAX_ROWS, ROWS_PER_BLOCK * shardCount);
     keyCodec = KeyCodec.of(node.spec().keyTypes());
@@ -46,7 +42,7 @@ final class Shipper {
     columns = new Vector[FIRST_ARGUMENT + arguments.length];
     columns[0] = keys;
     columns[1] = weights;
-    blocks = new BlockWriter(columns.length);
+    blocks = new BlockWriter(columns.length, outbox, route.task().blockChannel(), route.number());
   }
 
   /** Takes rows that have the feed's columns, unless blocks cannot hold them. */
@@ -78,6 +74,6 @@ final class Shipper {
   }
 
   void drain() {
-    blocks.drainTo(outbox, route.task().blockChannel(), route.number());
+    blocks.drain();
   }
 }

@@ -46,13 +46,19 @@ final class Unloader {
   void unload(Records blocks, Receiver receiver) {
     for (int block = 0; block < blocks.size(); block++) {
       if (BlockReader.numberOf(blocks, block) == route) {
-        reader.add(blocks, block);
-      }
-      int rows = reader.size();
-      if (rows >= (block == blocks.size() - 1 ? 1 : BATCH_ROWS)) {
-        reader.drainTo(columns);
-        receiver.add(keys, new Batch(feedColumns, rows, weights.values), feed);
+        while (reader.size() >= BATCH_ROWS || !reader.add(blocks, block)) {
+          handOver(receiver);
+        }
       }
     }
+    if (reader.size() > 0) {
+      handOver(receiver);
+    }
+  }
+
+  private void handOver(Receiver receiver) {
+    int rows = reader.size();
+    reader.drainTo(columns);
+    receiver.add(keys, new Batch(feedColumns, rows, weights.values), feed);
   }
 }

@@ -20,9 +20,10 @@ public final class Prefetch {
       sum += Native.getLong(addresses[i]);
     }
     if (bytes > Long.BYTES) {
-for (int i = from; i < to; i++) {
-      sum += Native.getLong(addresses[i] + bytes - Long.BYTES);
-    }}
+      for (int i = from; i < to; i++) {
+        sum += Native.getLong(addresses[i] + bytes - Long.BYTES);
+      }
+    }
     consume(sum);
   }
 

@@ -1,11 +1,11 @@
 package io.tidemark.storage.segment;
 
-import io.tidemark.types.codec.Varints;
-import io.tidemark.storage.table.Page;
-import io.tidemark.storage.format.Words;
 import io.tidemark.storage.format.Output;
+import io.tidemark.storage.format.Words;
+import io.tidemark.storage.table.Page;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.Stamp;
+import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
 import java.util.List;
 

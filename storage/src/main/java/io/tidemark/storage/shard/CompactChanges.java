@@ -63,7 +63,13 @@ final class CompactChanges {
 
   /** Puts the values of prepared keys, and writes the keys and changes of those that differ. */
   static int put(
-      Table table, UndoLog undo, Probes probes, int from, int to, BytesVector values, DeltaRun run) {
+      Table table,
+      UndoLog undo,
+      Probes probes,
+      int from,
+      int to,
+      BytesVector values,
+      DeltaRun run) {
     long[] hints = probes.hints();
     BytesVector keys = probes.keys();
     int end = from + Math.min(to - from, undo.compactRoom(table));

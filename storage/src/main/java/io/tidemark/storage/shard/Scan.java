@@ -73,7 +73,9 @@ final class Scan {
       long header = Row.header(newest.row(i));
       doubtful[count] = i;
       count +=
-          (int) (((epoch.mark - 1 - Row.versionIn(header)) | Row.valueLengthIn(header)) >>> (Long.SIZE - 1));
+          (int)
+              (((epoch.mark - 1 - Row.versionIn(header)) | Row.valueLengthIn(header))
+                  >>> (Long.SIZE - 1));
     }
     for (int i = 0; i < count; i++) {
       earlier[i] = tables.undo.firstLook(newest.row(doubtful[i]));

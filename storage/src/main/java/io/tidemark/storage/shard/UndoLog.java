@@ -40,7 +40,8 @@ final class UndoLog {
     UndoRun run = lastRun;
     if (run == null || run.table != table || run.end != position) {
       if (position > MAX_RUN_START) {
-        throw new StorageFailure("this copy has used up its versions, and must be opened again", null);
+        throw new StorageFailure(
+            "this copy has used up its versions, and must be opened again", null);
       }
       run = new UndoRun(table, position);
       openRuns.add(run);

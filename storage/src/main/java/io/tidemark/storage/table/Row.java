@@ -84,7 +84,9 @@ public final class Row {
     return row + HEADER_BYTES + Words.padded(keyLength);
   }
 
-  /** Returns the address of a compact row's last word, which is its value's second if it has two. */
+  /**
+   * Returns the address of a compact row's last word, which is its value's second if it has two.
+   */
   public static long lastCompactWord(long row) {
     return row + COMPACT_BYTES - Long.BYTES;
   }

@@ -40,6 +40,13 @@ public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
   public final void encode(Vector[] columns, int @Nullable [] rows, int count, BytesVector into) {
     int first = into.size;
     into.reserve(first + count);
+    if (fields.length == 1
+        && rows == null
+        && columns[fields[0].column()] instanceof LongVector longs
+        && !longs.hasNulls) {
+      encodeLongs(longs.values, count, flipOf(fields[0]), into);
+      return;
+    }
     int[] starts = into.starts;
     // Until the last loop, a row's length holds first its upper bound and then its write position.
     int[] cursors = into.lengths;
@@ -83,6 +90,19 @@ public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
       cursors[i] -= starts[i];
     }
     into.used = end;
+    into.size += count;
+  }
+
+  /** Encodes the commonest key, one integer, in one pass. */
+  private static void encodeLongs(long[] values, int count, long flip, BytesVector into) {
+    into.reserveBytes(count * Varints.MAX_BYTES);
+    int first = into.size;
+    int at = into.used;
+    for (int i = 0; i < count; i++, at += Varints.MAX_BYTES) {
+      into.starts[first + i] = at;
+      into.lengths[first + i] = Varints.write(into.data, at, values[i] ^ flip) - at;
+    }
+    into.used = at;
     into.size += count;
   }
 
