@@ -61,7 +61,7 @@ public final class Words {
 
   /** Returns all ones if a string of this length has a second word, and otherwise zero. */
   public static long ifTwo(int length) {
-    return (Long.BYTES - length) >> (Integer.SIZE - 1);
+    return ((long) Long.BYTES - length) >> (Long.SIZE - 1);
   }
 
   /** Returns the second word of a string of one or two, padded with zeros. */

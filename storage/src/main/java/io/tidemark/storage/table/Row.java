@@ -125,7 +125,7 @@ public final class Row {
       field = LONG_VALUE;
       Native.putLong(afterKey(row), length);
     }
-    Native.putLong(row, header(row) & ~(LENGTHS - LONG_KEY) | (field + 1) << KEY_BITS);
+    Native.putLong(row, (header(row) & ~(LENGTHS - LONG_KEY)) | ((field + 1) << KEY_BITS));
   }
 
   public static boolean isDeleted(long row) {
