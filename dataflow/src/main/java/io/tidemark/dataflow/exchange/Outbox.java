@@ -142,6 +142,17 @@ public final class Outbox {
     }
   }
 
+  /** Returns the way into a channel of every shard. */
+  public Destination everywhere(int channel) {
+    return (keys, values) -> {
+      int[] shards = new int[keys.size];
+      for (int shard = 0; shard < shardCount; shard++) {
+        Arrays.fill(shards, shard);
+        send(channel, keys, values, shards);
+      }
+    };
+  }
+
   public long pendingBytes() {
     return packedBytes + used;
   }

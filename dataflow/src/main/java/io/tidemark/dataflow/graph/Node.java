@@ -52,6 +52,17 @@ public sealed interface Node {
   /** Lets through the rows of each shard that have a chance in a top-N over all shards. */
   record Sifting(Input input, Rel.TopN topN, TableId table) implements Top {}
 
+  /** Picks, from what a {@link Sifting} lets through, one threshold for all its shards. */
+  record Thresholding(Input input, Rel.TopN topN, TableId table) implements Unary {}
+
+  /** Takes that threshold to a sifting's table, and corrects what the sifting has let through. */
+  record Resifting(Input input, Sifting sifting) implements Unary {
+    @Override
+    public TableId table() {
+      return sifting.table();
+    }
+  }
+
   /** A top-N, or a part of one. */
   sealed interface Top extends Unary {
     Rel.TopN topN();

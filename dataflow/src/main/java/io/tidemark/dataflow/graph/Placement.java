@@ -13,6 +13,9 @@ public sealed interface Placement {
   /** An input that takes rows in the shard where they arise, whichever that is. */
   record Unmoved() implements Placement {}
 
+  /** An input of which every shard gets all rows. */
+  record Everywhere() implements Placement {}
+
   /** An input that is spread by its whole rows over only this many shards. */
   record Funnelled(int shards) implements Placement {}
 

@@ -312,6 +312,9 @@ final class ViewCompiler {
             && input.edges().getFirst().origin() instanceof Edge.Upstream(int node)
             && nodes.get(node) instanceof Node.Sifting;
     Traits traits = input.traits();
+    if (sifted && nodes.getLast() instanceof Node.Sifting sifting && sifting.input().placement() instanceof Placement.Unmoved) {
+      input = withSharedThreshold(input, sifting);
+    }
     boolean forgetsLosers = !traits.retractable() || climbs(topN, input.edges());
     Node node =
         ListedTopN.suits(topN) && (forgetsLosers || traits.uniqueKey() != null)
@@ -328,6 +331,21 @@ final class ViewCompiler {
         topN.types(),
         new Traits(
             input.placement(), onePerPartition ? topN.partition() : traits.uniqueKey(), true));
+  }
+
+  /** Adds to a sifting's rows the corrections that follow from a threshold for all shards. */
+  private Input withSharedThreshold(Input sifted, Node.Sifting sifting) {
+    Edge threshold =
+        add(
+            new Node.Thresholding(sifted, sifting.topN(), sifting.table()),
+            sifted.types(),
+            new Traits(Placement.singleton(), null, true));
+    Edge corrections =
+        add(
+            new Node.Resifting(new Input(List.of(threshold), new Placement.Everywhere()), sifting),
+            sifted.types(),
+            new Traits(new Placement.Scattered(), null, true));
+    return new Input(List.of(sifted.edges().getFirst(), corrections), sifted.placement());
   }
 
   /** A view that skips loses a group for good when its result fails. */

@@ -78,7 +78,7 @@ public final class Lane implements Dataflow {
   @Override
   public void runStage(
       int stage, int shard, List<byte[]> parcels, ShardWriter state, EpochContext epoch) {
-    wiring.enterStage();
+    wiring.enterStage(state);
     wiring.inbox.open(parcels);
     due.clear();
     index.addPending(stage, shard, epoch, due);

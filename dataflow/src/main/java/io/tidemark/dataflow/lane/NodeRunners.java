@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.topn.SharedThreshold;
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Node;
@@ -37,9 +38,12 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut) {
       case Node.Joining node -> join(task.view(), node);
       case Node.Sifting node when node.input().placement() instanceof Placement.Funnelled ->
           new OperatorRunner(node, new CandidateFunnel(node.topN(), node.table()));
-      case Node.Sifting node ->
+      case Node.Sifting node -> new OperatorRunner(node, filter(task, node));
+      case Node.Thresholding node ->
           new OperatorRunner(
-              node, new CandidateFilter(node.topN(), node.table(), rescan(task, node)));
+              node,
+              new SharedThreshold(node.topN(), node.table(), !task.graph().relation().building()));
+      case Node.Resifting node -> new OperatorRunner(node, filter(task, node.sifting())::obey);
       case Node.Listing node -> new ListingRunner(task, node);
       case Node.Ranking node -> new OperatorRunner(node, ranking(node));
     };
@@ -85,6 +89,10 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut) {
                     pairs.weight(row)));
     PacedJoin paced = new PacedJoin(join, node.backlog(), fanOut, errors::addCondition);
     return (turn, inputs, audience) -> paced.process(inputs, turn.state(), audience::publish);
+  }
+
+  private CandidateFilter filter(Schedule.Task task, Node.Sifting node) {
+    return new CandidateFilter(node.topN(), node.table(), rescan(task, node));
   }
 
   private CandidateFilter.Rescan rescan(Schedule.Task task, Node.Sifting node) {

@@ -1,5 +1,8 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.topn.CandidateScreen;
+import java.util.function.Supplier;
+import io.tidemark.storage.ShardReader;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Destination;
 import io.tidemark.dataflow.graph.Input;
@@ -26,9 +29,16 @@ final class RowSender extends Sender {
 
   private final Input input;
   private final @Nullable Contenders contenders;
+  private final @Nullable CandidateScreen screen;
+  private final Supplier<ShardReader> shard;
 
-  RowSender(Route route, Destination destination, ErrorLog errors) {
+  RowSender(Route route, Destination destination, ErrorLog errors, Supplier<ShardReader> shard) {
     super(route.view(), route.edge().pipeline(), errors);
+    this.shard = shard;
+    screen =
+        route.direct() && route.task().node() instanceof Node.Sifting sifting
+            ? new CandidateScreen(sifting.topN(), sifting.table())
+            : null;
     codec = new CountedRows(route.input().types(), route.input().key());
     this.destination = destination;
     input = route.input();
@@ -60,6 +70,9 @@ final class RowSender extends Sender {
       }
     }
     Batch sent = contenders == null ? output : contenders.among(output);
+    if (screen != null) {
+      sent = screen.among(sent, shard.get());
+    }
     if (sent.size() > 0) {
       destination.send(codec.encodeRows(sent), codec.encodeWeights(sent));
     }

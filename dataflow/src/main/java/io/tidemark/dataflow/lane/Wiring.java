@@ -1,5 +1,8 @@
 package io.tidemark.dataflow.lane;
 
+import org.jspecify.annotations.Nullable;
+import io.tidemark.storage.ShardReader;
+import static java.util.Objects.requireNonNull;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.exchange.BlockReader;
 import io.tidemark.dataflow.exchange.Destination;
@@ -53,6 +56,9 @@ final class Wiring {
   private int flushes;
   private boolean inStage;
 
+  /** The shard that the lane works on, or last worked on. */
+  private @Nullable ShardReader shard;
+
   Wiring(Schedule schedule, int shardCount, MemoryLimits limits) {
     this.limits = limits;
     ScratchBudget budget = limits.scratch();
@@ -75,8 +81,9 @@ final class Wiring {
     racks = List.of(runners, senders, sendingCombiners, directCombiners, shippers, unloaders);
   }
 
-  /** Notes that the lane works on a stage until its next flush. */
-  void enterStage() {
+  /** Notes that the lane works on a shard, and on a stage until its next flush. */
+  void enterStage(ShardReader state) {
+    shard = state;
     if (!inStage) {
       limits.fanOut().enter();
       inStage = true;
@@ -163,7 +170,7 @@ final class Wiring {
           errors);
     }
     return new RowSender(
-        route, destination(route.task(), route.input(), route.channel(), route.direct()), errors);
+        route, destination(route.task(), route.input(), route.channel(), route.direct()), errors, () -> requireNonNull(shard));
   }
 
   private Combiner newCombiner(int number, boolean direct) {
@@ -190,6 +197,9 @@ final class Wiring {
   }
 
   private Destination destination(Schedule.Task task, Input input, int channel, boolean direct) {
+    if (input.placement() instanceof Placement.Everywhere) {
+      return outbox(task).everywhere(channel);
+    }
     return direct
         ? inbox.destination(channel)
         : outbox(task).destination(channel, partitioner(task.node(), input));

@@ -19,6 +19,9 @@ import java.util.function.Consumer;
  * <p>It stores a threshold and the rows at or before it, and drops any other change after one
  * comparison. With too many candidates it tightens the threshold. With too few it reads the input
  * again, which must therefore be stored in the same shard, unless it never retracts.
+ *
+ * <p>A {@link SharedThreshold} may impose an earlier threshold, with which no number of candidates
+ * is too few. The stored number of spare rows is then negative.
  */
 public final class CandidateFilter implements Operator {
   /** The candidates are one stored value, so their number must be small. */
@@ -70,16 +73,18 @@ public final class CandidateFilter implements Operator {
     if (input.size() == 0) {
       return;
     }
-    int spare = Math.max(minSpare, candidates.loadThreshold(state));
+    int stored = candidates.loadThreshold(state);
+    boolean isImposed = stored < 0;
+    int spare = Math.max(minSpare, Math.abs(stored));
     int count = candidates.select(input);
     if (count == 0) {
       return;
     }
     candidates.loadRows();
     candidates.addSelected(input, count);
-    boolean tooFew = candidates.total() < wanted && candidates.hasThreshold();
+    boolean tooFew = candidates.total() < wanted && candidates.hasThreshold() && !isImposed;
     if (!tooFew && candidates.total() <= wanted + 2L * spare) {
-      candidates.store(spare, state);
+      candidates.store(isImposed ? -spare : spare, state);
       forward(input, count, output);
       return;
     }
@@ -91,8 +96,28 @@ public final class CandidateFilter implements Operator {
       spare = Math.max(minSpare, spare - spare / 8 - 1);
     }
     candidates.trim(wanted + spare);
+    replaceStored(spare, state, output);
+  }
+
+  /** Takes the output of a {@link SharedThreshold}, and passes on how the candidates change. */
+  public void obey(List<Batch> inputs, ShardWriter state, Consumer<Batch> output) {
+    Batch threshold = inputs.getFirst();
+    int stored = candidates.loadThreshold(state);
+    int spare = Math.max(minSpare, Math.abs(stored));
+    if (threshold.weight(0) > 0 && !candidates.hasThresholdBy(threshold)) {
+      candidates.loadRows();
+      candidates.cutAt(threshold);
+      replaceStored(-spare, state, output);
+    } else if (threshold.weight(0) < 0 && stored < 0) {
+      refill(wanted + spare, state);
+      candidates.trim(wanted + spare);
+      replaceStored(spare, state, output);
+    }
+  }
+
+  private void replaceStored(int number, ShardWriter state, Consumer<Batch> output) {
     candidates.differenceFromStored(difference);
-    candidates.store(spare, state);
+    candidates.store(number, state);
     difference.emit(candidates.decoder(), output);
   }
 

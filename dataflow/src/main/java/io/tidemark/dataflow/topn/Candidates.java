@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.topn;
 
+import io.tidemark.storage.ShardReader;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.plan.Rel;
@@ -51,7 +52,7 @@ final class Candidates {
   }
 
   /** Reads the stored value as far as the threshold, and returns its number or else 0. */
-  int loadThreshold(ShardWriter state) {
+  int loadThreshold(ShardReader state) {
     forget();
     stored.clear();
     state.get(table, key, stored);
@@ -139,6 +140,23 @@ final class Candidates {
     Tally old = rows;
     rows = trimmed;
     trimmed = old;
+  }
+
+  /** Tells whether there is a threshold, and it is no later than a batch's first row. */
+  boolean hasThresholdBy(Batch row) {
+    return hasThreshold() && order.compare(threshold, 0, row.columns(), 0) <= 0;
+  }
+
+  /** Makes a batch's first row the threshold, and drops the rows after it. */
+  void cutAt(Batch row) {
+    encoded.clear();
+    codec.encode(row, encoded);
+    setThreshold(encoded.data, encoded.starts[0], encoded.lengths[0]);
+    Batch all = toBatch();
+    all = new Batch(all.columns(), all.size(), all.weights() == null ? null : all.weights().clone());
+    rows.clear();
+    total = 0;
+    addSelected(all, select(all));
   }
 
   void differenceFromStored(Tally difference) {

@@ -59,6 +59,7 @@ public final class ViewExplanation {
           case Placement.ByColumns(List<Integer> columns) ->
               columns.isEmpty() ? "sent to one shard" : "exchanged by key";
           case Placement.Scattered _, Placement.Unmoved _ -> "spread over all shards";
+          case Placement.Everywhere _ -> "sent to all shards";
           case Placement.Funnelled _ -> "spread over a few shards";
         };
     return route.task().node() instanceof Node.Grouping ? "combined and " + how : how;

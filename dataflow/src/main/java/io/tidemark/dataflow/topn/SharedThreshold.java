@@ -1,0 +1,156 @@
+package io.tidemark.dataflow.topn;
+
+import io.tidemark.dataflow.Operator;
+import io.tidemark.plan.Rel;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Vector;
+import io.tidemark.types.codec.RowCodec;
+import io.tidemark.types.codec.RowOrder;
+import io.tidemark.types.codec.Varints;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Gives the {@link CandidateFilter}s of all shards one threshold, when they pass on many more
+ * changes than their top-N needs. On its own, each must pass on as many rows as the whole result
+ * has, and under skew those change in every epoch.
+ *
+ * <p>It sees what the filters pass on, and counts rows that are known to lie at or before the
+ * threshold. While there are enough, no later row can matter. Its output is the threshold, with
+ * weight 1 to impose it, and with -1 to lift it, in the same epoch in which the count falls short.
+ *
+ * <p>The stored value is the number of spare rows, the count, and the threshold if there is one.
+ */
+public final class SharedThreshold implements Operator {
+  /** Lifting has every shard read its input again, so each time the next comes much later. */
+  private static final int SPARE_GROWTH = 8;
+
+  private static final long MIN_SPARE = 16;
+  private static final long MAX_SPARE = 1L << 40;
+
+  private final TableId table;
+  private final long wanted;
+  private final boolean imposes;
+  private final RowCodec codec;
+  private final RowOrder order;
+  private final Tally.Decoder decoder;
+  private final Vector[] threshold;
+  private final BytesVector thresholdBytes = new BytesVector();
+  private final BytesVector key = new BytesVector();
+  private final BytesVector value = new BytesVector();
+  private final Tally changes = new Tally();
+  private long spare;
+  private long count;
+
+  /**
+   * Creates an operator whose state is one more key in the filters' table.
+   *
+   * @param imposes false while a view loads its input, which shards then cannot read again
+   */
+  public SharedThreshold(Rel.TopN topN, TableId table, boolean imposes) {
+    this.table = table;
+    this.imposes = imposes;
+    wanted = TopNOperator.lastPlace(topN);
+    codec = RowCodec.of(topN.input().types());
+    order = new RowOrder(SortedFormat.totalOrder(topN));
+    decoder = Tally.Decoder.of(codec, Batch.vectorsOf(topN.input().types()));
+    threshold = Batch.vectorsOf(topN.input().types());
+    key.add(new byte[] {1});
+  }
+
+  @Override
+  public void process(List<Batch> inputs, ShardWriter state, Consumer<Batch> output) {
+    Batch input = inputs.getFirst();
+    load(state);
+    int[] rows = new int[input.size()];
+    int size = 0;
+    long arrivals = 0;
+    for (int row = 0; row < input.size(); row++) {
+      if (!hasThreshold() || order.compare(input.columns(), row, threshold, 0) <= 0) {
+        rows[size++] = row;
+        count += input.weight(row);
+        arrivals += Math.max(0, input.weight(row));
+      }
+    }
+    if (imposes && arrivals > 2 * (wanted + spare) && tighten(input, rows, size)) {
+      output.accept(new Batch(threshold, 1));
+    } else if (!hasThreshold()) {
+      return;
+    } else if (count < wanted) {
+      output.accept(new Batch(threshold, 1, new long[] {-1}));
+      thresholdBytes.clear();
+      spare = Math.min(SPARE_GROWTH * spare, MAX_SPARE);
+    }
+    store(state);
+  }
+
+  /** Picks the threshold among the rows that this epoch has added, if they are enough. */
+  private boolean tighten(Batch input, int[] rows, int size) {
+    value.clear();
+    codec.encode(input.columns(), rows, size, value);
+    changes.clear();
+    for (int i = 0; i < size; i++) {
+      changes.add(value, i, input.weight(rows[i]));
+    }
+    int[] added = IntStream.range(0, changes.size()).filter(i -> changes.weight(i) > 0).toArray();
+    if (added.length <= wanted + spare) {
+      return false;
+    }
+    Vector[] values = decoder.decode(changes.strings(), added, added.length);
+    int[] first =
+        IntStream.range(0, added.length)
+            .boxed()
+            .sorted((a, b) -> order.compare(values, a, values, b))
+            .limit(wanted + spare)
+            .mapToInt(i -> added[i])
+            .toArray();
+    count = Arrays.stream(first).mapToLong(changes::weight).sum();
+    BytesVector strings = changes.strings();
+    int last = first[first.length - 1];
+    setThreshold(strings.data, strings.starts[last], strings.lengths[last]);
+    return true;
+  }
+
+  private boolean hasThreshold() {
+    return thresholdBytes.size > 0;
+  }
+
+  private void setThreshold(byte[] data, int start, int length) {
+    thresholdBytes.clear();
+    thresholdBytes.add(data, start, length);
+    Arrays.stream(threshold).forEach(Vector::clear);
+    codec.decode(thresholdBytes, threshold);
+  }
+
+  private void load(ShardWriter state) {
+    value.clear();
+    state.get(table, key, value);
+    thresholdBytes.clear();
+    spare = wanted + MIN_SPARE;
+    if (!value.isNull(0)) {
+      int countAt = Varints.skip(value.data, value.starts[0]);
+      int rowAt = Varints.skip(value.data, countAt);
+      int end = value.starts[0] + value.lengths[0];
+      spare = Varints.read(value.data, value.starts[0]);
+      count = Varints.read(value.data, countAt);
+      if (rowAt < end) {
+        setThreshold(value.data, rowAt, end - rowAt);
+      }
+    }
+  }
+
+  private void store(ShardWriter state) {
+    int rowBytes = hasThreshold() ? thresholdBytes.lengths[0] : 0;
+    value.clear();
+    value.reserveBytes(2 * Varints.MAX_BYTES + rowBytes);
+    int rowAt = Varints.write(value.data, Varints.write(value.data, 0, spare), count);
+    System.arraycopy(thresholdBytes.data, 0, value.data, rowAt, rowBytes);
+    value.addWritten(rowAt + rowBytes);
+    state.put(table, key, value);
+  }
+}
