@@ -23,6 +23,14 @@ public abstract class Accumulator {
   /** Reads one state at each cursor and adds it to the cursor's group. */
   public abstract void merge(StateReader in);
 
+  /**
+   * As {@link #merge}, for at most one state of each group, after which the groups are only spilled
+   * and written. The states' bytes last until then.
+   */
+  public void mergeStored(StateReader in) {
+    merge(in);
+  }
+
   /** Reads each empty group's only state. After this the groups can only give their results. */
   public void load(StateReader in) {
     merge(in);

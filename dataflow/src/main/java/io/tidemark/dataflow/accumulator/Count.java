@@ -1,6 +1,8 @@
 package io.tidemark.dataflow.accumulator;
 
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
 import java.util.Arrays;
@@ -33,16 +35,22 @@ public final class Count extends Accumulator {
 
   @Override
   public void merge(StateReader in) {
-    for (int i = 0; i < in.count; i++) {
-      counts[in.groups[i]] += in.signed(i);
+    byte[] data = in.data;
+    int[] positions = in.positions;
+    int[] groups = in.groups;
+    long[] counts = this.counts;
+    for (int i = 0, end = in.count; i < end; i++) {
+      int at = positions[i];
+      long word = Words.loadWithin(data, at);
+      int length = Varint.lengthIn(word);
+      positions[i] = at + length;
+      counts[groups[i]] += Varint.unzigzag(Varint.read(data, at, word, length));
     }
   }
 
   @Override
   public void skip(StateReader in) {
-    for (int i = 0; i < in.count; i++) {
-      in.skipNumber(i);
-    }
+    in.skipNumbers();
   }
 
   @Override
@@ -52,8 +60,11 @@ public final class Count extends Accumulator {
 
   @Override
   public void write(StateWriter out) {
-    for (int group = 0; group < out.groupCount; group++) {
-      out.signed(group, counts[group]);
+    byte[] data = out.data;
+    int[] positions = out.positions;
+    long[] counts = this.counts;
+    for (int group = 0, end = out.groupCount; group < end; group++) {
+      positions[group] = Varint.write(data, positions[group], Varint.zigzag(counts[group]));
     }
   }
 

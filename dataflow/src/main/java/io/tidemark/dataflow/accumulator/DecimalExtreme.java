@@ -3,6 +3,8 @@ package io.tidemark.dataflow.accumulator;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Vector;
 import java.math.BigDecimal;
@@ -86,7 +88,7 @@ final class DecimalExtreme extends Accumulator {
 
   @Override
   public void merge(StateReader in) {
-    for (int i = 0; i < in.count; i++) {
+    for (int i = mergeUsual(in, 0); i < in.count; i = mergeUsual(in, i + 1)) {
       int tag = (int) in.unsigned(i);
       if (tag >= FIRST_SCALE) {
         offer(in.groups[i], in.signed(i), tag);
@@ -96,13 +98,50 @@ final class DecimalExtreme extends Accumulator {
     }
   }
 
+  /**
+   * Merges states for as long as they and their groups are empty or have one scale, and returns the
+   * first other cursor. What is empty is hard to predict, so it is masked.
+   */
+  private int mergeUsual(StateReader in, int from) {
+    byte[] data = in.data;
+    int[] positions = in.positions;
+    int[] groups = in.groups;
+    long[] unscaled = this.unscaled;
+    byte[] tags = this.tags;
+    long flip = maximum ? 0 : -1;
+    int i = from;
+    for (int end = in.count; i < end; i++) {
+      int at = positions[i];
+      int group = groups[i];
+      int tag = data[at] >> 1;
+      int oldTag = tags[group];
+      int present = -tag >> (Integer.SIZE - 1);
+      int wasPresent = -oldTag >> (Integer.SIZE - 1);
+      long word = Words.loadWithin(data, at + 1) | (~present & 1);
+      int length = Varint.lengthIn(word);
+      if (tag == WIDE || ((tag ^ oldTag) & present & wasPresent) != 0) {
+        break;
+      }
+      long value = Varint.unzigzag(Varint.read(data, at + 1, word, length));
+      long old = unscaled[group];
+      long offered = old ^ ((old ^ value) & present);
+      long held = offered ^ ((offered ^ old) & wasPresent);
+      unscaled[group] = Math.max(offered ^ flip, held ^ flip) ^ flip;
+      tags[group] = (byte) (tag | oldTag);
+      positions[i] = at + 1 + (length & present);
+    }
+    return i;
+  }
+
   @Override
   public void skip(StateReader in) {
-    for (int i = 0; i < in.count; i++) {
-      int tag = (int) in.unsigned(i);
-      if (tag >= FIRST_SCALE) {
-        in.skipNumber(i);
-      } else if (tag == WIDE) {
+    byte[] data = in.data;
+    int[] positions = in.positions;
+    for (int i = 0, end = in.count; i < end; i++) {
+      int at = positions[i];
+      int tag = data[at] >> 1;
+      positions[i] = at + 1 + (Varint.length(data, at + 1) & ((WIDE - tag) >> (Integer.SIZE - 1)));
+      if (tag == WIDE) {
         in.decimal(i);
       }
     }
@@ -116,6 +155,10 @@ final class DecimalExtreme extends Accumulator {
 
   @Override
   public void write(StateWriter out) {
+    if (wide.isEmpty()) {
+      writeUsual(out);
+      return;
+    }
     for (int group = 0; group < out.groupCount; group++) {
       out.unsigned(group, tags[group]);
       if (tags[group] >= FIRST_SCALE) {
@@ -123,6 +166,19 @@ final class DecimalExtreme extends Accumulator {
       } else if (tags[group] == WIDE) {
         out.decimal(group, valueOf(group));
       }
+    }
+  }
+
+  private void writeUsual(StateWriter out) {
+    byte[] data = out.data;
+    int[] positions = out.positions;
+    long[] unscaled = this.unscaled;
+    byte[] tags = this.tags;
+    for (int group = 0, end = out.groupCount; group < end; group++) {
+      int at = positions[group] + 1;
+      data[at - 1] = Varint.single(tags[group]);
+      int length = Varint.write(data, at, Varint.zigzag(unscaled[group])) - at;
+      positions[group] = at + (length & (-tags[group] >> (Integer.SIZE - 1)));
     }
   }
 

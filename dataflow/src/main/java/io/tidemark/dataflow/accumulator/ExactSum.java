@@ -2,6 +2,7 @@ package io.tidemark.dataflow.accumulator;
 
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sums integers or numerics. A group is a long and a scale for as long as that is exact, and then a
@@ -74,14 +76,47 @@ final class ExactSum extends Accumulator {
   }
 
   private void addIntegers(Selection rows, long[] values) {
-    for (int i = 0; i < rows.count; i++) {
+    for (int i = addUsual(rows, 0, values, null);
+        i < rows.count;
+        i = addUsual(rows, i + 1, values, null)) {
       int row = rows.rows[i];
       addTerm(rows.groups[row], values[row], 0, rows.weights[row]);
     }
   }
 
+  /**
+   * Adds rows for as long as they and their sums are narrow and have one scale, and returns the
+   * place of the first other one. Such loops call nothing, so their arrays stay in registers.
+   */
+  private int addUsual(Selection rows, int from, long[] values, byte @Nullable [] valueScales) {
+    if (rows.weighted) {
+      return from;
+    }
+    int[] selected = rows.rows;
+    int[] groups = rows.groups;
+    long[] sums = this.sums;
+    long[] terms = this.terms;
+    byte[] scales = this.scales;
+    int i = from;
+    for (int end = rows.count; i < end; i++) {
+      int row = selected[i];
+      int group = groups[row];
+      int scale = valueScales == null ? 0 : valueScales[row];
+      // A narrow sum is too small to wrap around into the narrow range, whatever is added.
+      long total = sums[group] + values[row];
+      if (scale == DecimalVector.WIDE || scales[group] != scale || !isNarrow(total)) {
+        break;
+      }
+      sums[group] = total;
+      terms[group]++;
+    }
+    return i;
+  }
+
   private void addDecimals(Selection rows, DecimalVector values) {
-    for (int i = 0; i < rows.count; i++) {
+    for (int i = addUsual(rows, 0, values.unscaled, values.scales);
+        i < rows.count;
+        i = addUsual(rows, i + 1, values.unscaled, values.scales)) {
       int row = rows.rows[i];
       if (values.scales[row] == DecimalVector.WIDE) {
         addWideTerm(rows.groups[row], values.get(row), rows.weights[row]);
@@ -157,7 +192,7 @@ final class ExactSum extends Accumulator {
 
   @Override
   public void merge(StateReader in) {
-    for (int i = 0; i < in.count; i++) {
+    for (int i = mergeUsual(in, 0); i < in.count; i = mergeUsual(in, i + 1)) {
       long code = in.unsigned(i);
       if (code >= FIRST_SUM) {
         int scale = scaled ? (int) in.unsigned(i) : 0;
@@ -169,9 +204,41 @@ final class ExactSum extends Accumulator {
     }
   }
 
+  /** As {@link #addUsual}, for states. Whether one is empty is hard to predict, so it is masked. */
+  private int mergeUsual(StateReader in, int from) {
+    if (retractable) {
+      return from;
+    }
+    byte[] data = in.data;
+    int[] positions = in.positions;
+    int[] groups = in.groups;
+    long[] sums = this.sums;
+    long[] terms = this.terms;
+    byte[] scales = this.scales;
+    int scaleBytes = scaled ? 1 : 0;
+    int i = from;
+    for (int end = in.count; i < end; i++) {
+      int at = positions[i];
+      int group = groups[i];
+      long word = Words.loadWithin(data, at);
+      int length = Varint.lengthIn(word);
+      long code = Varint.read(data, at, word, length);
+      long present = -code >> (Long.SIZE - 1);
+      int scale = (data[at + length] >> 1) & -scaleBytes;
+      long total = sums[group] + (Varint.unzigzag(code - FIRST_SUM) & present);
+      if (code == WIDE || ((scales[group] ^ scale) & present) != 0 || !isNarrow(total)) {
+        break;
+      }
+      positions[i] = at + length + (scaleBytes & (int) present);
+      sums[group] = total;
+      terms[group] -= present;
+    }
+    return i;
+  }
+
   @Override
   public void skip(StateReader in) {
-    for (int i = 0; i < in.count; i++) {
+    for (int i = skipUsual(in, 0); i < in.count; i = skipUsual(in, i + 1)) {
       long code = in.unsigned(i);
       if (code == WIDE) {
         widen(in.groups[i]).merge(in, i);
@@ -184,6 +251,25 @@ final class ExactSum extends Accumulator {
     }
   }
 
+  private int skipUsual(StateReader in, int from) {
+    if (retractable) {
+      return from;
+    }
+    byte[] data = in.data;
+    int[] positions = in.positions;
+    int scaleBytes = scaled ? 1 : 0;
+    int i = from;
+    for (int end = in.count; i < end; i++) {
+      int at = positions[i];
+      int first = data[at];
+      if (first == Varint.single(WIDE)) {
+        break;
+      }
+      positions[i] = at + Varint.lengthIn(first) + (first == Varint.single(EMPTY) ? 0 : scaleBytes);
+    }
+    return i;
+  }
+
   @Override
   public void measure(StateWriter out) {
     out.needNumbers(1 + (scaled ? 1 : 0) + (retractable ? 1 : 0));
@@ -192,6 +278,10 @@ final class ExactSum extends Accumulator {
 
   @Override
   public void write(StateWriter out) {
+    if (!retractable && wideSums.isEmpty()) {
+      writeUsual(out);
+      return;
+    }
     for (int group = 0; group < out.groupCount; group++) {
       if (scales[group] == DecimalVector.WIDE) {
         out.unsigned(group, WIDE);
@@ -210,6 +300,26 @@ final class ExactSum extends Accumulator {
     }
   }
 
+  private void writeUsual(StateWriter out) {
+    byte[] data = out.data;
+    int[] positions = out.positions;
+    long[] sums = this.sums;
+    long[] terms = this.terms;
+    byte[] scales = this.scales;
+    boolean scaled = this.scaled;
+    for (int group = 0, end = out.groupCount; group < end; group++) {
+      long any = terms[group] | sums[group];
+      long present = (any | -any) >> (Long.SIZE - 1);
+      int at =
+          Varint.write(data, positions[group], (Varint.zigzag(sums[group]) + FIRST_SUM) & present);
+      if (scaled) {
+        data[at] = Varint.single(scales[group]);
+        at -= (int) present;
+      }
+      positions[group] = at;
+    }
+  }
+
   @Override
   public void results(int groupCount, Vector out, FailureSink failures) {
     out.reset(groupCount);
@@ -219,11 +329,18 @@ final class ExactSum extends Accumulator {
     } else {
       System.arraycopy(sums, 0, ((LongVector) out).values, 0, groupCount);
     }
+    boolean[] nulls = out.nulls;
+    long[] terms = this.terms;
+    boolean hasNulls = false;
     for (int group = 0; group < groupCount; group++) {
+      nulls[group] = terms[group] == 0;
+      hasNulls |= terms[group] == 0;
+    }
+    out.hasNulls = hasNulls;
+    for (int group = 0; !wideSums.isEmpty() && group < groupCount; group++) {
       if (scales[group] == DecimalVector.WIDE) {
+        nulls[group] = false;
         wideResult(group, out, failures);
-      } else if (terms[group] == 0) {
-        out.setNull(group);
       }
     }
   }

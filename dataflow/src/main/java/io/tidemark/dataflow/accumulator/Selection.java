@@ -15,6 +15,9 @@ public final class Selection {
   int[] groups = {};
   long[] weights = {};
 
+  /** False promises that all weights are 1. */
+  boolean weighted;
+
   private int[] allRows = {};
   private int[] someRows = {};
   private long[] ones = {};
@@ -30,6 +33,7 @@ public final class Selection {
     }
     batchSize = size;
     groups = rowGroups;
+    weighted = rowWeights != null;
     weights = rowWeights == null ? ones : rowWeights;
     selectAll();
   }

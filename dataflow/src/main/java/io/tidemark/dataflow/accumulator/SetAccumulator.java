@@ -25,6 +25,9 @@ abstract class SetAccumulator extends Accumulator {
   private static final int MAX_INLINE_BYTES = 160;
 
   private static final int TYPICAL_ENTRY_OVERHEAD = 2;
+  private static final int NO_VALUE = Varint.single(0);
+  private static final int ONE_VALUE = Varint.single(2);
+  private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
 
   final ValueCounts values = new ValueCounts();
 
@@ -41,6 +44,12 @@ abstract class SetAccumulator extends Accumulator {
   private int[] sideEntries = {};
   private long[] sideCounts = {};
 
+  /**
+   * For each group, the whole stored state of a tiny set that this epoch leaves as it is: its
+   * bytes, and their number in the highest. It is zero for any other group.
+   */
+  private long[] unchanged = {};
+
   SetAccumulator(boolean retractable) {
     this.retractable = retractable;
   }
@@ -55,6 +64,7 @@ abstract class SetAccumulator extends Accumulator {
   public final void reserve(int groupCount) {
     values.reserve(groupCount);
     spilled = Scratch.atLeast(spilled, groupCount);
+    unchanged = Scratch.atLeast(unchanged, groupCount);
     summaries.forEach(summary -> summary.reserve(groupCount));
   }
 
@@ -62,6 +72,7 @@ abstract class SetAccumulator extends Accumulator {
   public final void clear(int groupCount) {
     values.clear(groupCount);
     Arrays.fill(spilled, 0, groupCount, 0);
+    Arrays.fill(unchanged, 0, groupCount, 0);
     summaries.forEach(summary -> summary.clear(groupCount));
   }
 
@@ -78,24 +89,83 @@ abstract class SetAccumulator extends Accumulator {
   @Override
   public final void merge(StateReader in) {
     for (int i = 0; i < in.count; i++) {
-      int group = in.groups[i];
-      long header = in.unsigned(i);
-      if ((header & 1) != 0) {
-        spilled[group] = in.unsigned(i);
-      }
-      for (long left = header >>> 1; left > 0; left--) {
-        int length = (int) in.unsigned(i);
-        int start = in.skip(i, length);
-        values.add(group, in.data, start, length, retractable ? in.signed(i) : 1);
-      }
+      merge(in, i);
     }
     summaries.forEach(summary -> summary.merge(in));
+  }
+
+  @Override
+  public final void mergeStored(StateReader in) {
+    for (int i = keepTiny(in, 0); i < in.count; i = keepTiny(in, i + 1)) {
+      merge(in, i);
+    }
+    summaries.forEach(summary -> summary.merge(in));
+  }
+
+  private void merge(StateReader in, int cursor) {
+    int group = in.groups[cursor];
+    long header = in.unsigned(cursor);
+    if ((header & 1) != 0) {
+      spilled[group] = in.unsigned(cursor);
+    }
+    for (long left = header >>> 1; left > 0; left--) {
+      int length = (int) in.unsigned(cursor);
+      int start = in.skip(cursor, length);
+      values.add(group, in.data, start, length, retractable ? in.signed(cursor) : 1);
+    }
+  }
+
+  /**
+   * Keeps stored states as they are, for as long as they are tiny and their groups bring no other
+   * value. Returns the first other cursor.
+   */
+  private int keepTiny(StateReader in, int from) {
+    byte[] data = in.data;
+    int[] positions = in.positions;
+    int[] groups = in.groups;
+    int i = from;
+    for (int end = retractable ? 0 : in.count; i < end; i++) {
+      int group = groups[i];
+      long word = Words.loadWithin(data, positions[i]);
+      int length = tinyLength(word);
+      long state = word & ~(-1L << (Byte.SIZE * length));
+      if (length >= Long.BYTES || (values.size(group) != 0 && state != onlyValue(group))) {
+        break;
+      }
+      values.drop(group);
+      unchanged[group] = state | (long) length << LENGTH_SHIFT;
+      positions[i] += length;
+    }
+    return i;
+  }
+
+  /** Returns the state of a group's set if that is one short value, or else no tiny state. */
+  private long onlyValue(int group) {
+    int entry = values.first(group);
+    int length = values.length(entry);
+    return values.size(group) > 1 || length > Long.BYTES - 3
+        ? -1
+        : ONE_VALUE
+            | Varint.single(length) << Byte.SIZE
+            | Words.prefix(values.data(), values.start(entry), length) << Short.SIZE;
+  }
+
+  /**
+   * Returns the length of a state without counts that has no value or one, given its first word.
+   * For any other, and for one that fills the word, it returns eight or more.
+   */
+  private static int tinyLength(long word) {
+    int header = (int) word & 0xff;
+    int second = (int) (word >>> Byte.SIZE) & 0xff;
+    int hasValue = (NO_VALUE - header) >> (Integer.SIZE - 1);
+    int isOther = ((header & ~(NO_VALUE ^ ONE_VALUE)) ^ NO_VALUE) | (~second & 1 & hasValue);
+    return 1 + ((1 + (second >>> 1)) & hasValue) + Long.BYTES * isOther;
   }
 
   /** Leaves each group as if all of its values were in the side table, but without a summary. */
   @Override
   public final void skip(StateReader in) {
-    for (int i = 0; i < in.count; i++) {
+    for (int i = skipTiny(in, 0); i < in.count; i = skipTiny(in, i + 1)) {
       long header = in.unsigned(i);
       spilled[in.groups[i]] = (header >>> 1) + ((header & 1) == 0 ? 0 : in.unsigned(i));
       for (long left = header >>> 1; left > 0; left--) {
@@ -106,6 +176,23 @@ abstract class SetAccumulator extends Accumulator {
       }
     }
     summaries.forEach(summary -> summary.skip(in));
+  }
+
+  private int skipTiny(StateReader in, int from) {
+    byte[] data = in.data;
+    int[] positions = in.positions;
+    int[] groups = in.groups;
+    long[] spilled = this.spilled;
+    int i = from;
+    for (int end = retractable ? 0 : in.count; i < end; i++) {
+      int length = tinyLength(Words.loadWithin(data, positions[i]));
+      if (length >= Long.BYTES) {
+        break;
+      }
+      spilled[groups[i]] = Math.min(length - 1, 1);
+      positions[i] += length;
+    }
+    return i;
   }
 
   @Override
@@ -120,6 +207,12 @@ abstract class SetAccumulator extends Accumulator {
   @Override
   public final void write(StateWriter out) {
     for (int group = 0; group < out.groupCount; group++) {
+      long state = unchanged[group];
+      if (state != 0) {
+        Words.store(out.data, out.positions[group], state);
+        out.positions[group] += (int) (state >>> LENGTH_SHIFT);
+        continue;
+      }
       out.unsigned(group, 2L * values.size(group) + Long.signum(spilled[group]));
       if (spilled[group] > 0) {
         out.unsigned(group, spilled[group]);

@@ -9,11 +9,16 @@ import java.util.Arrays;
 
 /** One cursor in each of many encoded states. Accumulators take turns to advance them all. */
 public final class StateReader {
+  /** Loops read a word ahead, and a number that may not be there. */
+  private static final int SLACK = 3 * Long.BYTES;
+
+  /** The states, and some bytes after them. */
   byte[] data = {};
+
   int count;
   int[] groups = {};
 
-  private int[] positions = {};
+  int[] positions = {};
   private int[] ends = {};
 
   /** Puts a cursor at the start of each state that is not NULL. */
@@ -22,14 +27,36 @@ public final class StateReader {
     groups = Scratch.atLeast(groups, states.size);
     positions = Scratch.atLeast(positions, states.size);
     ends = Scratch.atLeast(ends, states.size);
+    int[] groups = this.groups;
+    int[] positions = this.positions;
+    int[] ends = this.ends;
+    int[] starts = states.starts;
+    int[] lengths = states.lengths;
+    boolean[] nulls = states.nulls;
     int opened = 0;
-    for (int row = 0; row < states.size; row++) {
+    for (int row = 0, size = states.size; row < size; row++) {
       groups[opened] = stateGroups[row];
-      positions[opened] = states.starts[row];
-      ends[opened] = states.starts[row] + states.lengths[row];
-      opened += states.nulls[row] ? 0 : 1;
+      positions[opened] = starts[row];
+      ends[opened] = starts[row] + lengths[row];
+      opened += nulls[row] ? 0 : 1;
     }
     count = opened;
+    int end = 0;
+    for (int i = 0; i < opened; i++) {
+      end = Math.max(end, ends[i]);
+    }
+    if (data.length - end < SLACK) {
+      data = Arrays.copyOf(data, end + SLACK);
+    }
+  }
+
+  /** Moves each cursor past a number. */
+  void skipNumbers() {
+    byte[] data = this.data;
+    int[] positions = this.positions;
+    for (int i = 0, end = count; i < end; i++) {
+      positions[i] += Varint.length(data, positions[i]);
+    }
   }
 
   /** Drops the cursors that are at their end, and returns whether any is left. */

@@ -14,8 +14,8 @@ import java.util.Arrays;
 public final class StateWriter {
   int groupCount;
 
-  private byte[] data = {};
-  private int[] positions = {};
+  byte[] data = {};
+  int[] positions = {};
   private int commonRoom;
 
   /** Starts to measure. */

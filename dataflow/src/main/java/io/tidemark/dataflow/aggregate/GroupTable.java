@@ -92,7 +92,7 @@ public final class GroupTable {
     state.get(stored, keys(), before);
     rowGroups = Scratch.atLeast(rowGroups, size());
     Arrays.setAll(rowGroups, group -> group);
-    groups.merge(before, rowGroups);
+    groups.mergeStored(before, rowGroups);
     groups.spill(keys(), state, stored.relation(), firstSidePart);
     BytesVector after = states();
     groups.eraseEmpty(after);

@@ -106,6 +106,15 @@ final class Groups {
     mergeErrors();
   }
 
+  /** As {@link #merge}, for each group's stored state. Only a spill and a write may follow. */
+  void mergeStored(BytesVector states, int[] stateGroups) {
+    reader.open(states, stateGroups);
+    for (Accumulator accumulator : accumulators) {
+      accumulator.mergeStored(reader);
+    }
+    mergeErrors();
+  }
+
   /** Reads one state into each empty group, as far as the wanted accumulators' results need it. */
   void load(BytesVector states, int[] stateGroups, BitSet wanted) {
     reader.open(states, stateGroups);

@@ -28,7 +28,8 @@ public final class KeyTable {
   /** Two words for each key. */
   private long[] prints = {};
 
-  private long[] batchPrints = {};
+  private int[] rowSlots = {};
+  private int[] newRows = {};
 
   /** Returns the keys by number. */
   public BytesVector keys() {
@@ -53,7 +54,8 @@ public final class KeyTable {
   public void intern(BytesVector batch, int[] numbers) {
     makeRoom(batch.size);
     if (takeShortPrints(batch)) {
-      internShort(batch, numbers);
+      findFirstPrints(batch.size, numbers);
+      storeShort(batch.size, numbers);
       return;
     }
     for (int row = 0; row < batch.size; row++) {
@@ -91,65 +93,117 @@ public final class KeyTable {
     }
   }
 
-  /** Returns whether all keys are short, and so have their prints. */
+  /** If all keys are short, returns true and puts their prints after those of the known keys. */
   private boolean takeShortPrints(BytesVector batch) {
-    batchPrints = Scratch.atLeast(batchPrints, 2 * batch.size);
-    for (int row = 0; row < batch.size; row++) {
-      int length = batch.lengths[row];
-      if (length > MAX_SHORT_BYTES) {
-        return false;
-      }
-      batchPrints[2 * row] = Words.prefix(batch.data, batch.starts[row], length);
-      batchPrints[2 * row + 1] = highWord(batch.data, batch.starts[row], length);
+    long[] prints = this.prints;
+    byte[] data = batch.data;
+    int[] starts = batch.starts;
+    int[] lengths = batch.lengths;
+    int size = batch.size;
+    int longest = 0;
+    for (int row = 0; row < size; row++) {
+      longest = Math.max(longest, lengths[row]);
     }
-    return true;
+    int at = 2 * keys.size;
+    if (longest <= Long.BYTES) {
+      for (int row = 0; row < size; row++, at += 2) {
+        prints[at] = Words.prefix(data, starts[row], lengths[row]);
+        prints[at + 1] = (long) lengths[row] << LENGTH_SHIFT;
+      }
+    } else if (longest <= MAX_SHORT_BYTES) {
+      for (int row = 0; row < size; row++, at += 2) {
+        prints[at] = Words.prefix(data, starts[row], lengths[row]);
+        prints[at + 1] = highWord(data, starts[row], lengths[row]);
+      }
+    }
+    return longest <= MAX_SHORT_BYTES;
   }
 
   /**
-   * Whether a key is new is as hard to predict as a coin, so this does not branch on it. Each print
-   * is first written as if it were new, and then compared with its slot's, or, if the slot is free,
-   * with itself.
+   * Gives each row the number of the first print that equals its own. Whether a key is new is as
+   * hard to predict as a coin, so this does not branch on it: a row whose slot is free compares its
+   * print with itself. No row waits for the one before.
    */
-  private void internShort(BytesVector batch, int[] numbers) {
-    int size = keys.size;
-    for (int row = 0; row < batch.size; row++) {
-      long low = batchPrints[2 * row];
-      long high = batchPrints[2 * row + 1];
-      prints[2 * size] = low;
-      prints[2 * size + 1] = high;
-      int slot = hash(low, high) & mask;
-      int number = numberIn(slot, size);
-      while (((prints[2 * number] ^ low) | (prints[2 * number + 1] ^ high)) != 0) {
-        slot = (slot + 1) & mask;
-        number = numberIn(slot, size);
+  private void findFirstPrints(int rows, int[] numbers) {
+    rowSlots = Scratch.atLeast(rowSlots, rows);
+    int[] rowSlots = this.rowSlots;
+    int[] slots = this.slots;
+    long[] prints = this.prints;
+    int mask = this.mask;
+    for (int row = 0, own = keys.size; row < rows; row++, own++) {
+      rowSlots[row] = hash(prints[2 * own], prints[2 * own + 1]) & mask;
+    }
+    for (int row = 0, own = keys.size; row < rows; row++, own++) {
+      long low = prints[2 * own];
+      long high = prints[2 * own + 1];
+      int slot = rowSlots[row];
+      int number = numberOr(slots[slot], own);
+      if (((prints[2 * number] ^ low) | (prints[2 * number + 1] ^ high)) != 0) {
+        slot = probeOn(slot, low, high);
+        number = numberOr(slots[slot], own);
+        rowSlots[row] = slot;
       }
-      size += (slots[slot] - 1) >>> (Integer.SIZE - 1);
       slots[slot] = number + 1;
       numbers[row] = number;
     }
-    storeShort(size);
   }
 
-  private int numberIn(int slot, int ifFree) {
-    int found = slots[slot] - 1;
+  /** Returns the next slot that is free or has this print. */
+  private int probeOn(int slot, long low, long high) {
+    int number;
+    do {
+      slot = (slot + 1) & mask;
+      number = slots[slot] - 1;
+    } while (number >= 0 && (prints[2 * number] != low || prints[2 * number + 1] != high));
+    return slot;
+  }
+
+  private static int numberOr(int slotValue, int ifFree) {
+    int found = slotValue - 1;
     return found + ((found >> (Integer.SIZE - 1)) & (ifFree + 1));
   }
 
-  /** Stores the keys that so far have only their prints. */
-  private void storeShort(int size) {
-    keys.reserve(size);
-    keys.reserveBytes(Words.SLACK * (size - keys.size));
+  /** Closes the gaps between the new keys' numbers, and stores those keys. */
+  private void storeShort(int rows, int[] numbers) {
+    int first = keys.size;
+    newRows = Scratch.atLeast(newRows, rows);
+    int[] newRows = this.newRows;
+    int count = 0;
+    for (int row = 0; row < rows; row++) {
+      newRows[count] = row;
+      count += (first + row - 1 - numbers[row]) >>> (Integer.SIZE - 1);
+    }
+    if (count == 0) {
+      return;
+    }
+    keys.reserve(first + count);
+    keys.reserveBytes(Words.SLACK * count);
+    int[] rowSlots = this.rowSlots;
+    int[] slots = this.slots;
+    long[] prints = this.prints;
+    byte[] data = keys.data;
+    int[] starts = keys.starts;
+    int[] lengths = keys.lengths;
     int at = keys.used;
-    for (int number = keys.size; number < size; number++) {
-      long high = prints[2 * number + 1];
-      Words.store(keys.data, at, prints[2 * number]);
-      Words.store(keys.data, at + Long.BYTES, high);
-      keys.starts[number] = at;
-      keys.lengths[number] = (int) (high >>> LENGTH_SHIFT);
+    for (int i = 0; i < count; i++) {
+      int row = newRows[i];
+      int number = first + i;
+      long low = prints[2 * (first + row)];
+      long high = prints[2 * (first + row) + 1];
+      prints[2 * number] = low;
+      prints[2 * number + 1] = high;
+      slots[rowSlots[row]] = number + 1;
+      Words.store(data, at, low);
+      Words.store(data, at + Long.BYTES, high);
+      starts[number] = at;
+      lengths[number] = (int) (high >>> LENGTH_SHIFT);
       at += (int) (high >>> LENGTH_SHIFT);
     }
     keys.used = at;
-    keys.size = size;
+    keys.size = first + count;
+    for (int row = 0; row < rows; row++) {
+      numbers[row] = slots[rowSlots[row]] - 1;
+    }
   }
 
   private void store(byte[] data, int start, int length) {
@@ -164,8 +218,7 @@ public final class KeyTable {
   }
 
   private static long highWord(byte[] data, int start, int length) {
-    long rest =
-        length > Long.BYTES ? Words.prefix(data, start + Long.BYTES, length - Long.BYTES) : 0;
+    long rest = Words.prefix(data, start + Long.BYTES, Math.max(0, length - Long.BYTES));
     return rest | ((long) length << LENGTH_SHIFT);
   }
 

@@ -48,6 +48,23 @@ public final class Varint {
         >>> (Long.SIZE - BITS_PER_BYTE * length);
   }
 
+  /** Returns the single byte of a number from 0 to 127. */
+  public static byte single(int value) {
+    return (byte) (value << 1 | 1);
+  }
+
+  /** Returns the length of the number that a word starts with. */
+  public static int lengthIn(long word) {
+    return Integer.numberOfTrailingZeros((int) word | 0x100) + 1;
+  }
+
+  /** Reads a number whose first word is at hand, and whose whole length the array has. */
+  public static long read(byte[] data, int at, long word, int length) {
+    return length == MAX_BYTES
+        ? Words.loadWithin(data, at + 1)
+        : word << -(Byte.SIZE * length) >>> -(BITS_PER_BYTE * length);
+  }
+
   /** Maps numbers near zero, of either sign, to small unsigned ones. */
   public static long zigzag(long value) {
     return (value << 1) ^ (value >> (Long.SIZE - 1));

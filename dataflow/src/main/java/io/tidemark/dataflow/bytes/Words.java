@@ -4,6 +4,7 @@ import io.tidemark.types.BytesVector;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * Works on byte strings eight bytes at a time. Keys and states are mostly shorter than 32 bytes,
@@ -29,11 +30,12 @@ public final class Words {
   }
 
   private static long loadTail(byte[] data, int at) {
-    long word = 0;
-    for (int i = data.length - 1; i >= at; i--) {
-      word = word << Byte.SIZE | (data[i] & 0xff);
+    if (data.length < Long.BYTES) {
+      return load(Arrays.copyOf(data, Long.BYTES), at);
     }
-    return word;
+    // With no loop or call here, the compiler can keep a caller's arrays in registers.
+    int past = Math.min(at - (data.length - Long.BYTES), Long.BYTES);
+    return loadWithin(data, data.length - Long.BYTES) >>> (4 * past) >>> (4 * past);
   }
 
   public static void store(byte[] data, int at, long word) {

@@ -312,7 +312,9 @@ final class ViewCompiler {
             && input.edges().getFirst().origin() instanceof Edge.Upstream(int node)
             && nodes.get(node) instanceof Node.Sifting;
     Traits traits = input.traits();
-    if (sifted && nodes.getLast() instanceof Node.Sifting sifting && sifting.input().placement() instanceof Placement.Unmoved) {
+    if (sifted
+        && nodes.getLast() instanceof Node.Sifting sifting
+        && sifting.input().placement() instanceof Placement.Unmoved) {
       input = withSharedThreshold(input, sifting);
     }
     boolean forgetsLosers = !traits.retractable() || climbs(topN, input.edges());

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.topn.SharedThreshold;
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Node;
@@ -18,6 +17,7 @@ import io.tidemark.dataflow.topn.AppendedTopN;
 import io.tidemark.dataflow.topn.CandidateFilter;
 import io.tidemark.dataflow.topn.CandidateFunnel;
 import io.tidemark.dataflow.topn.CandidateMerge;
+import io.tidemark.dataflow.topn.SharedThreshold;
 import io.tidemark.dataflow.topn.TopNOperator;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;

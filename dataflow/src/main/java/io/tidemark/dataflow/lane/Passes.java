@@ -35,7 +35,9 @@ final class Passes {
   static void forEach(
       Node node, List<Records> inputs, int shardCount, Consumer<List<Records>> pass) {
     int passes = recordCount(inputs) / RECORDS_PER_PASS;
-    if (isOneEnough(recordCount(inputs)) || node instanceof Node.Sifting || node instanceof Node.Thresholding) {
+    if (isOneEnough(recordCount(inputs))
+        || node instanceof Node.Sifting
+        || node instanceof Node.Thresholding) {
       pass.accept(inputs);
       return;
     }

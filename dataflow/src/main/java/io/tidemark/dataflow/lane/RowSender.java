@@ -1,8 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.topn.CandidateScreen;
-import java.util.function.Supplier;
-import io.tidemark.storage.ShardReader;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Destination;
 import io.tidemark.dataflow.graph.Input;
@@ -13,10 +10,13 @@ import io.tidemark.dataflow.layout.CountedRows;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.pipeline.PartialPipeline;
 import io.tidemark.dataflow.pipeline.RowFailure;
+import io.tidemark.dataflow.topn.CandidateScreen;
 import io.tidemark.dataflow.topn.Contenders;
+import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import java.util.BitSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends whole rows with their weights. */

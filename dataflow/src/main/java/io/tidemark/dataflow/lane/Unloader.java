@@ -59,6 +59,11 @@ final class Unloader {
   private void handOver(Receiver receiver) {
     int rows = reader.size();
     reader.drainTo(columns);
-    receiver.add(keys, new Batch(feedColumns, rows, weights.values), feed);
+    long[] values = weights.values;
+    long others = 0;
+    for (int row = 0; row < rows; row++) {
+      others |= values[row] ^ 1;
+    }
+    receiver.add(keys, new Batch(feedColumns, rows, others == 0 ? null : values), feed);
   }
 }

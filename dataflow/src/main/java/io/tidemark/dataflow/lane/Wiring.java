@@ -1,8 +1,7 @@
 package io.tidemark.dataflow.lane;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.storage.ShardReader;
 import static java.util.Objects.requireNonNull;
+
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.exchange.BlockReader;
 import io.tidemark.dataflow.exchange.Destination;
@@ -19,6 +18,7 @@ import io.tidemark.dataflow.graph.Schedule;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.Rack;
 import io.tidemark.dataflow.scratch.ScratchBudget;
+import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
@@ -26,6 +26,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of one lane, which are made as rows reach them and connected as a schedule says. */
 final class Wiring {
@@ -170,7 +171,10 @@ final class Wiring {
           errors);
     }
     return new RowSender(
-        route, destination(route.task(), route.input(), route.channel(), route.direct()), errors, () -> requireNonNull(shard));
+        route,
+        destination(route.task(), route.input(), route.channel(), route.direct()),
+        errors,
+        () -> requireNonNull(shard));
   }
 
   private Combiner newCombiner(int number, boolean direct) {

@@ -7,7 +7,9 @@ import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 
-/** Drops the changes that a shard's {@link CandidateFilter} would, before they are encoded for it. */
+/**
+ * Drops the changes that a shard's {@link CandidateFilter} would, before they are encoded for it.
+ */
 public final class CandidateScreen {
   private final Candidates candidates;
   private final RowPicker picker;

@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.topn;
 
-import io.tidemark.storage.ShardReader;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.plan.Rel;
+import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
@@ -153,7 +153,8 @@ final class Candidates {
     codec.encode(row, encoded);
     setThreshold(encoded.data, encoded.starts[0], encoded.lengths[0]);
     Batch all = toBatch();
-    all = new Batch(all.columns(), all.size(), all.weights() == null ? null : all.weights().clone());
+    all =
+        new Batch(all.columns(), all.size(), all.weights() == null ? null : all.weights().clone());
     rows.clear();
     total = 0;
     addSelected(all, select(all));

@@ -4,6 +4,7 @@ import io.tidemark.storage.memory.Native;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /** Bytes, eight at a time. The first byte is the lowest of its word. */
 public final class Words {
@@ -88,10 +89,11 @@ public final class Words {
   }
 
   private static long readTail(byte[] data, int at) {
-    long word = 0;
-    for (int i = data.length - 1; i >= at; i--) {
-      word = word << Byte.SIZE | (data[i] & 0xff);
+    if (data.length < Long.BYTES) {
+      return read(Arrays.copyOf(data, Long.BYTES), at);
     }
-    return word;
+    // With no loop or call here, the compiler can keep a caller's arrays in registers.
+    int past = Math.min(at - (data.length - Long.BYTES), Long.BYTES);
+    return (long) LONGS.get(data, data.length - Long.BYTES) >>> (4 * past) >>> (4 * past);
   }
 }

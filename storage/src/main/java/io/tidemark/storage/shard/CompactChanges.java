@@ -71,7 +71,13 @@ final class CompactChanges {
       BytesVector values,
       DeltaRun run) {
     long[] hints = probes.hints();
-    BytesVector keys = probes.keys();
+    byte[] keyData = probes.keys().data;
+    int[] keyStarts = probes.keys().starts;
+    int[] keyLengths = probes.keys().lengths;
+    byte[] data = values.data;
+    int[] starts = values.starts;
+    int[] lengths = values.lengths;
+    boolean[] nulls = values.nulls;
     int end = from + Math.min(to - from, undo.compactRoom(table));
     byte[] keysOut = room(run.keys, end - from);
     byte[] changesOut = room(run.changes, end - from);
@@ -85,19 +91,19 @@ final class CompactChanges {
     for (; i < end; i++) {
       long row = hints[i];
       long header = Row.header(row);
-      int keyLength = keys.lengths[i];
+      int keyLength = keyLengths[i];
       int oldLength = Row.valueLengthIn(header);
-      int length = values.lengths[i];
+      int length = lengths[i];
       if ((Row.compactness(keyLength, oldLength) | Row.compactness(keyLength, length)) < 0
-          || values.nulls[i]
-          || !Row.hasCompactKey(row, header, keys.data, keys.starts[i], keyLength)) {
+          || nulls[i]
+          || !Row.hasCompactKey(row, header, keyData, keyStarts[i], keyLength)) {
         break;
       }
-      int start = values.starts[i];
+      int start = starts[i];
       long value = Row.compactValue(row, keyLength);
       long last = Row.lastCompactWord(row);
-      long first = Words.read(values.data, start, length);
-      long second = Words.readSecond(values.data, start, length);
+      long first = Words.read(data, start, length);
+      long second = Words.readSecond(data, start, length);
       long firstChange = first ^ Native.getLong(value);
       long secondChange =
           second ^ (Native.getLong(last) & Words.ifTwo(oldLength) & Words.ifTwo(length));

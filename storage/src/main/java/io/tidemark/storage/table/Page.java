@@ -117,7 +117,7 @@ public final class Page {
   /** Appends rows up to the first that is not compact, and returns its index. */
   private int copyCompact(int from, BytesVector keys, BytesVector values) {
     keys.reserveBytes((size - from) * Row.MAX_COMPACT_LENGTH);
-    values.reserveBytes((size - from) * Row.MAX_COMPACT_LENGTH);
+    values.reserveBytes((size - from) * Row.MAX_COMPACT_LENGTH + Words.LOAD_SLACK_BYTES);
     int keyAt = keys.used;
     int valueAt = values.used;
     int keyShift = keys.size - from;

@@ -79,7 +79,7 @@ public final class Probes {
    * before the mark. Returns the index of the first other key.
    */
   public int addCompactValues(int from, int to, long mark, BytesVector values) {
-    values.reserveBytes((to - from) * Row.MAX_COMPACT_LENGTH);
+    values.reserveBytes((to - from) * Row.MAX_COMPACT_LENGTH + Words.LOAD_SLACK_BYTES);
     int at = values.used;
     int shift = values.size - from;
     int i = from;
