@@ -34,6 +34,7 @@ final class EpochSnapshot implements Snapshot {
   private final ClusterClient client;
   private final EpochFeed.Heard heard;
   private final Stamp stamp;
+ private final List<ViewError> errors;
   private final int shardCount;
   private final long heardNanos;
   private final @Nullable ShardReader[] readers;
@@ -42,7 +43,8 @@ final class EpochSnapshot implements Snapshot {
     this.client = client;
     this.heard = heard;
     this.stamp = heard.epoch().stamp();
-    this.shardCount = shardCount;
+    this.errors = ViewError.withSuspensions(heard.epoch().errors(), heard.catalog());
+this.shardCount = shardCount;
     this.readers = new ShardReader[shardCount];
     this.heardNanos = client.clock().nanos();
   }
@@ -64,7 +66,7 @@ final class EpochSnapshot implements Snapshot {
 
   @Override
   public List<ViewError> errors() {
-    return heard.epoch().errors();
+    return errors;
   }
 
   @Override

@@ -177,6 +177,11 @@ public final class Coordinator {
         step();
       }
       case ToCoordinator.StorageStatus status -> reporter.accept(from, status);
+      case ToCoordinator.ViewFailed report -> {
+        if (leader != null) {
+          leader.viewFailed(report);
+        }
+      }
       case GatewayStatus status -> renew(from, status);
       case ToCoordinator.CoordinatorStatus status -> {
         reporter.accept(from, status);

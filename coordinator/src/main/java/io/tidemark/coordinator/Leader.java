@@ -1,5 +1,7 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.protocol.ToCoordinator;
+
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.epochs.BuildMeter;
@@ -84,6 +86,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final long author;
   private final long startedNanos;
   private final PinTimers pinTimers;
+  private final ViewFailures viewFailures;
 
   private Phase phase = new Recovering("this coordinator has taken the lead");
   private Stamp proposed;
@@ -104,6 +107,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     this.platform = platform;
     this.clock = platform.clock();
     pinTimers = new PinTimers(clock);
+    viewFailures = new ViewFailures(clock);
     this.log = log;
     this.state = state;
     this.workers = workers;
@@ -379,6 +383,14 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private void propose(Placement placement) {
     phase = new Placing(phase);
     append(new LogRecord.Place(PlacementChange.between(state.placement(), placement), author));
+  }
+
+  /** Rolls back at once, and without the view if it keeps failing. */
+  void viewFailed(ToCoordinator.ViewFailed report) {
+    if (phase instanceof Running && report.generation() == state.placement().generation()) {
+      viewFailures.judge(report, state.history().newestCatalog()).ifPresent(this::append);
+      recover("a view failed: " + report.reason());
+    }
   }
 
   private void expirePins() {

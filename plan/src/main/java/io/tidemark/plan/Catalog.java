@@ -1,5 +1,7 @@
 package io.tidemark.plan;
 
+import java.util.SortedMap;
+import java.util.TreeMap;
 import io.tidemark.plan.postgres.CatalogSchema;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
@@ -23,16 +25,17 @@ import org.jspecify.annotations.Nullable;
  * @param version rises with every change
  * @param nextId the id that the next relation gets
  * @param userRelations in order of creation, so each comes after those that it depends on
+ * @param suspended the views that are no longer kept up to date, each with the reason
  */
 public record Catalog(
-    long version, int nextId, List<Relation> userRelations, List<Build> builds, List<User> users) {
+    long version, int nextId, List<Relation> userRelations, List<Build> builds, List<User> users, SortedMap<RelationId, String> suspended) {
   public static final int FIRST_USER_ID = 1000;
   public static final Catalog EMPTY = new Catalog(0, FIRST_USER_ID, List.of());
 
   /** Makes a catalog without builds or users. */
   public Catalog(long version, int nextId, List<Relation> userRelations) {
-    this(version, nextId, userRelations, List.of(), List.of());
-  }
+    this(version, nextId, userRelations, List.of(), List.of(), Collections.emptySortedMap());
+}
 
   /** Returns the system relations and then the users'. */
   public Stream<Relation> relations() {
@@ -125,8 +128,7 @@ public record Catalog(
             version + 1,
             nextId + ids.size(),
             List.copyOf(all),
-            Stream.concat(builds.stream(), Stream.of(build)).toList(),
-            users);
+            Stream.concat(builds.stream(), Stream.of(build)).toList(), users, suspended);
     return relations.stream().anyMatch(Relation.View.class::isInstance)
         ? added
         : added.publishing(build);
@@ -142,8 +144,7 @@ public record Catalog(
             .map(relation ->
                 build.adds().contains(relation.id()) ? relation.withBuilding(false) : relation)
             .toList(),
-        builds.stream().filter(other -> !other.equals(build)).toList(),
-        users);
+        builds.stream().filter(other -> !other.equals(build)).toList(), users, suspendedExcept(build.replaces()));
   }
 
   /** Returns the catalog without some relations, and without all that they are built with. */
@@ -153,8 +154,7 @@ public record Catalog(
         version + 1,
         nextId,
         userRelations.stream().filter(relation -> !gone.contains(relation.id())).toList(),
-        builds.stream().filter(build -> !gone.contains(build.id())).toList(),
-        users);
+        builds.stream().filter(build -> !gone.contains(build.id())).toList(), users, suspendedExcept(gone));
   }
 
   /** Returns some relations, and all that is added by the builds that add or replace them. */
@@ -174,8 +174,23 @@ public record Catalog(
         version + 1,
         nextId,
         userRelations.stream().map(old -> old.id().equals(changed.id()) ? changed : old).toList(),
-        builds,
-        users);
+        builds, users, suspended);
+  }
+
+  /** Returns the catalog in which a view, and every view over it, is no longer kept up to date. */
+  public Catalog suspending(RelationId view, String reason) {
+    SortedMap<RelationId, String> all = new TreeMap<>(suspended);
+    String inherited = "it reads \"%s\", which is suspended: %s".formatted(get(view).name(), reason);
+    withDependents(view).stream()
+        .filter(Relation.View.class::isInstance)
+        .forEach(each -> all.putIfAbsent(each.id(), each.id().equals(view) ? reason : inherited));
+    return new Catalog(version + 1, nextId, userRelations, builds, users, all);
+  }
+
+  private SortedMap<RelationId, String> suspendedExcept(Collection<RelationId> gone) {
+    SortedMap<RelationId, String> left = new TreeMap<>(suspended);
+    left.keySet().removeAll(gone);
+    return left;
   }
 
   public Optional<User> user(String name) {
@@ -190,6 +205,6 @@ public record Catalog(
         nextId,
         userRelations,
         builds,
-        Stream.concat(others, Stream.ofNullable(user)).toList());
+        Stream.concat(others, Stream.ofNullable(user)).toList(), suspended);
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.plan;
 
+import java.util.stream.Stream;
+import java.util.List;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -16,7 +18,8 @@ public record ViewError(
   private static final String UNFINISHED_LOAD = "a table is only partly loaded";
   private static final String BACKLOG =
       "a burst of joined or expiring rows is still being worked off";
-  private static final String TOO_LARGE = "a join has stopped because it would make more than ";
+  private static final String SUSPENDED = "is suspended: ";
+private static final String TOO_LARGE = "a join has stopped because it would make more than ";
 
   /** Counts the shards' tables that a building view has begun to load and not finished. */
   public static ViewError unfinishedLoads(RelationId view, long tables) {
@@ -39,6 +42,21 @@ public record ViewError(
         1);
   }
 
+  /** Returns an epoch's errors, after one for each view that its catalog has suspended. */
+  public static List<ViewError> withSuspensions(List<ViewError> errors, Catalog catalog) {
+    return catalog.suspended().isEmpty()
+        ? errors
+        : Stream.concat(
+                catalog.suspended().entrySet().stream().map(view -> suspended(view.getKey(), view.getValue())),
+                errors.stream())
+            .toList();
+  }
+
+  /** Says that a view is no longer kept up to date. */
+  public static ViewError suspended(RelationId view, String reason) {
+    return new ViewError(view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, SUSPENDED + reason, "", 1);
+  }
+
   /** Returns whether the error ends by itself. */
   public boolean passes() {
     return message.equals(UNFINISHED_LOAD) || message.equals(BACKLOG);
@@ -46,7 +64,7 @@ public record ViewError(
 
   /** Returns whether only a new definition ends the error. */
   public boolean lastsForGood() {
-    return message.startsWith(TOO_LARGE);
+    return message.startsWith(TOO_LARGE) || message.startsWith(SUSPENDED);
   }
 
   public boolean delays(RelationId build) {
@@ -54,6 +72,9 @@ public record ViewError(
   }
 
   public SqlException in(String viewName) {
+    if (message.startsWith(SUSPENDED)) {
+      return new SqlException(state, "materialized view \"%s\" %s; resume, replace or drop it".formatted(viewName, message));
+    }
     return new SqlException(
         state,
         "%s in materialized view \"%s\"%s"

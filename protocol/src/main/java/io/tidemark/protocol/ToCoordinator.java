@@ -69,6 +69,9 @@ public sealed interface ToCoordinator {
     }
   }
 
+  /** Says, until the next generation begins, that a view or upsert source has ended this one. */
+  record ViewFailed(long generation, RelationId view, String reason) implements ToCoordinator {}
+
   /** What holds each byte on a worker, sent every few seconds. */
   record StorageStatus(List<Bytes> bytes) implements ToCoordinator {}
 

@@ -1,5 +1,6 @@
 package io.tidemark.worker;
 
+import io.tidemark.dataflow.ViewFailure;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -259,7 +260,7 @@ public final class Worker {
             platform.clock(),
             open,
             lanes,
-            new Tenure(control, utilisation, this::fail, this::abandonGeneration),
+            new Tenure(control, utilisation, this::fail, cause -> abandonGeneration(next.generation(), cause)),
             reports::changed);
     Generation entering =
         new Generation(context, next, requests, new Transfers(context, copyLoop, copyRandom));
@@ -331,10 +332,24 @@ public final class Worker {
         current == null ? ToCoordinator.Work.idle(0, List.of()) : current.work());
   }
 
-  private void abandonGeneration(RuntimeException cause) {
+  private void abandonGeneration(long failed, RuntimeException cause) {
     LOG.error("The dataflow failed, so uncommitted epochs will roll back", cause);
+    if (cause instanceof ViewFailure failure) {
+      reportUntilRecovery(new ToCoordinator.ViewFailed(failed, failure.view(), failure.reason()));
+    }
     // The pause keeps a failure that recurs from filling the log.
-    control.schedule(RETRY_DATAFLOW_AFTER, this::renewIncarnation);
+    control.schedule(RETRY_DATAFLOW_AFTER, () -> {
+      if (placement.generation() == failed) {
+        renewIncarnation();
+      }
+    });
+  }
+
+  private void reportUntilRecovery(ToCoordinator.ViewFailed report) {
+    if (placement.generation() == report.generation()) {
+      uplink.tellCoordinators(report);
+      control.schedule(TICK, () -> reportUntilRecovery(report));
+    }
   }
 
   private void renewIncarnation() {

@@ -162,7 +162,8 @@ public final class ClusterState {
       case LogRecord.StartBuild start -> startBuild(start);
       case LogRecord.FinishBuild finish -> finishBuild(finish, replies);
       case LogRecord.StopSource stop -> stoppedSources.putIfAbsent(stop.source(), stop.reason());
-      case LogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
+      case LogRecord.SuspendView(RelationId view, String reason) -> suspend(view, reason, replies);
+case LogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
     }
     return replies;
   }
@@ -277,6 +278,23 @@ public final class ClusterState {
         settle(
             requireNonNull(builds.remove(build.id())),
             failure == null ? done(after.version()) : failure));
+  }
+
+  private void suspend(RelationId id, String reason, List<Reply> replies) {
+    for (Relation relation : history.newestCatalog().withDependents(id)) {
+      if (relation.building()) {
+        String name = history.newestCatalog().find(id).orElse(relation).name();
+        Outcome.Failed failure =
+            new Outcome.Failed(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "\"%s\" cannot be kept up to date: %s".formatted(name, reason));
+        finishBuild(new LogRecord.FinishBuild(relation.id(), failure), replies);
+      }
+    }
+    Catalog catalog = history.newestCatalog();
+    if (catalog.find(id).isPresent() && !catalog.suspended().containsKey(id)) {
+      history.define(catalog.suspending(id, reason));
+    }
   }
 
   private void failDroppedBuilds(List<Reply> replies) {

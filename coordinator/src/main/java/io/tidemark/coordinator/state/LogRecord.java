@@ -69,6 +69,9 @@ public sealed interface LogRecord {
   /** Stops a source that cannot go on without skipping or repeating events. */
   record StopSource(RelationId source, String reason) implements LogRecord {}
 
+  /** Stops keeping a view up to date, and those over it, and fails the builds that they are in. */
+  record SuspendView(RelationId view, String reason) implements LogRecord {}
+
   /** A request to resume a source, with the events that the leader has found it must skip. */
   record SkipGaps(Submitted request, RelationId source, SourceGaps gaps) implements LogRecord {}
 

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;
@@ -57,8 +58,12 @@ final class Audience {
   void publish(Batch rows) {
     if (rows.size() > 0) {
       for (Route route : listening) {
-        wiring.sender(route, rows.size()).accept(rows);
-        wiring.settle();
+        try {
+ wiring.sender(route, rows.size()).accept(rows);
+ } catch (RuntimeException | StackOverflowError e) {
+ throw ViewFailure.blaming(route.view(), e);
+ }
+ wiring.settle();
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.exchange.BlockReader;
 import io.tidemark.dataflow.exchange.Records;
@@ -92,8 +93,12 @@ public final class Lane implements Dataflow {
     for (int number = due.nextSetBit(0); number >= 0; number = due.nextSetBit(number + 1)) {
       Schedule.Task task = schedule.tasks().get(number);
       running = task;
-      visit(task, shard, state, epoch);
-      unfinished.set(number, hasBacklog(task, state));
+      try {
+ visit(task, shard, state, epoch);
+ } catch (RuntimeException | StackOverflowError e) {
+ throw ViewFailure.blaming(task.view(), e);
+ }
+ unfinished.set(number, hasBacklog(task, state));
     }
     index.visited(stage, shard, epoch, unfinished);
     running = null;

@@ -68,17 +68,19 @@ final class Wiring {
     this.shardCount = shardCount;
     inbox = new Inbox(schedule.channelCount());
     List<Schedule.Task> tasks = schedule.tasks();
-    NodeRunners makers = new NodeRunners(schedule, errors, limits.fanOut());
-    runners = new Rack<>(budget, tasks.size(), task -> makers.of(tasks.get(task)), _ -> {});
-    senders = new Rack<>(budget, schedule.routes().size(), this::newSender, _ -> {});
+    List<RelationId> ofTasks = tasks.stream().map(Schedule.Task::view).toList();
+List<RelationId> ofRoutes = schedule.routes().stream().map(Route::view).toList();
+NodeRunners makers = new NodeRunners(schedule, errors, limits.fanOut());
+    runners = new Rack<>(budget, ofTasks, task -> makers.of(tasks.get(task)), _ -> {});
+    senders = new Rack<>(budget, ofRoutes, this::newSender, _ -> {});
     sendingCombiners =
-        new Rack<>(budget, tasks.size(), task -> newCombiner(task, false), Combiner::drain);
+        new Rack<>(budget, ofTasks, task -> newCombiner(task, false), Combiner::drain);
     directCombiners =
-        new Rack<>(budget, tasks.size(), task -> newCombiner(task, true), Combiner::drain);
+        new Rack<>(budget, ofTasks, task -> newCombiner(task, true), Combiner::drain);
     List<Route> routes = schedule.routes();
     shippers =
-        new Rack<>(budget, routes.size(), route -> newShipper(routes.get(route)), Shipper::drain);
-    unloaders = new Rack<>(budget, routes.size(), route -> newUnloader(routes.get(route)), _ -> {});
+        new Rack<>(budget, ofRoutes, route -> newShipper(routes.get(route)), Shipper::drain);
+    unloaders = new Rack<>(budget, ofRoutes, route -> newUnloader(routes.get(route)), _ -> {});
     racks = List.of(runners, senders, sendingCombiners, directCombiners, shippers, unloaders);
   }
 
@@ -138,9 +140,9 @@ final class Wiring {
       limits.fanOut().leave();
       inStage = false;
     }
-    sendingCombiners.tools().forEach(Combiner::flush);
-    shippers.tools().forEach(Shipper::drain);
-    senders.tools().forEach(Sender::flushed);
+    sendingCombiners.forEach(Combiner::flush);
+    shippers.forEach(Shipper::drain);
+    senders.forEach(Sender::flushed);
     List<Dataflow.Parcel> parcels = new ArrayList<>();
     outboxesByStage.values().forEach(outbox -> outbox.drainTo(parcels));
     if (++flushes % FLUSHES_PER_LIFE == 0) {

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.scratch;
 
+import io.tidemark.types.RelationId;
+import io.tidemark.dataflow.ViewFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,7 +22,8 @@ public final class Rack<T> {
   private static final int ROW_BYTES = 160;
 
   private final ScratchBudget budget;
-  private final IntFunction<T> maker;
+  private final List<RelationId> owners;
+private final IntFunction<T> maker;
   private final Consumer<T> beforeDropping;
   private final List<@Nullable Slot<T>> slots;
   private final List<Slot<T>> filled = new ArrayList<>();
@@ -38,11 +41,13 @@ public final class Rack<T> {
     }
   }
 
-  public Rack(ScratchBudget budget, int size, IntFunction<T> maker, Consumer<T> beforeDropping) {
+  /** Makes a rack with a place for each entry of {@code owners}, the view whose tool goes there. */
+public Rack(ScratchBudget budget, List<RelationId> owners, IntFunction<T> maker, Consumer<T> beforeDropping) {
+ this.owners = owners;
     this.budget = budget;
     this.maker = maker;
     this.beforeDropping = beforeDropping;
-    slots = new ArrayList<>(Collections.nCopies(size, null));
+    slots = new ArrayList<>(Collections.nCopies(owners.size(), null));
   }
 
   /** Returns a tool that is about to hold this many rows. */
@@ -75,6 +80,19 @@ public final class Rack<T> {
     return filled.stream().map(slot -> slot.tool);
   }
 
+  /** Has each tool do something, and blames its view if that fails. */
+  public void forEach(Consumer<T> work) {
+    filled.forEach(slot -> use(slot, work));
+  }
+
+  private void use(Slot<T> slot, Consumer<T> work) {
+    try {
+      work.accept(slot.tool);
+    } catch (RuntimeException | StackOverflowError e) {
+      throw ViewFailure.blaming(owners.get(slot.number), e);
+    }
+  }
+
   /** Drops the tools that the budget does not cover. Whoever is using one may finish. */
   public void settle() {
     if (overdrawn) {
@@ -89,7 +107,7 @@ public final class Rack<T> {
   private void drop(Predicate<Slot<T>> unwanted) {
     for (Slot<T> slot : filled) {
       if (unwanted.test(slot)) {
-        beforeDropping.accept(slot.tool);
+        use(slot, beforeDropping);
         budget.giveBack(slot.paidBytes);
         slots.set(slot.number, null);
       }

@@ -57,7 +57,7 @@ public final class PendingDdl {
             after.nextId(),
             after.userRelations(),
             after.builds(),
-            after.users());
+            after.users(), after.suspended());
   }
 
   List<Entry> entries() {

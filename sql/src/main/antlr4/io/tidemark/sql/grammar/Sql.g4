@@ -33,6 +33,7 @@ definition
         qualifiedName (',' qualifiedName)* (cascade='cascade' | 'restrict')?    # drop
   | 'alter' 'source' qualifiedName (pause='pause' | 'resume' withOptions?)    # alterSource
   | 'alter' 'source' qualifiedName 'set' '(' option (',' option)* ')'         # reconnectSource
+  | 'alter' 'materialized' 'view' qualifiedName 'resume'                      # resumeView
   | verb=('create' | 'alter') ('user' | 'role') name 'with'? userOption*      # defineUser
   | 'drop' ('user' | 'role') ('if' exists='exists')? name                     # dropUser
   ;

@@ -99,7 +99,8 @@ public final class Uplink {
     }
   }
 
-  private void tellCoordinators(ToCoordinator message) {
+  /** Sends a message past any relay. */
+public void tellCoordinators(ToCoordinator message) {
     coordinators.get().forEach(node -> network.send(node, Channel.COORDINATOR, message));
   }
 }

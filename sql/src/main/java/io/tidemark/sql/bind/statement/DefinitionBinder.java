@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.grammar.SqlParser.ResumeViewContext;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -70,7 +71,8 @@ final class DefinitionBinder {
           new Statement.PauseSource(
               userName(alter.qualifiedName()), alter.pause != null, skipsGaps(alter.withOptions()));
       case ReconnectSourceContext alter -> reconnect(alter, binding.catalog());
-      case DefineUserContext user -> UserBinder.bind(user);
+      case ResumeViewContext resume -> Replacements.resume(userName(resume.qualifiedName()), binding.catalog());
+case DefineUserContext user -> UserBinder.bind(user);
       case DropUserContext user -> UserBinder.bind(user);
       default -> throw Errors.unknownRule(definition);
     };

@@ -60,6 +60,16 @@ final class Replacements {
         repeats((Relation.Derived) old, version, discards));
   }
 
+  /** Replaces a view with its own definition, which does nothing unless the view has stopped. */
+  static Statement.Ddl resume(String name, Catalog catalog) {
+    Relation old =
+        catalog
+            .find(name)
+            .orElseThrow(() -> Errors.of(SqlState.UNDEFINED_TABLE, "materialized view \"%s\" does not exist", name));
+    Statement.ObjectKind.MATERIALIZED_VIEW.require(old);
+    return of((Relation.Derived) bindAgain((Relation.Derived) old, catalog, old), null, catalog);
+  }
+
   /**
    * Returns whether a version is the old one again. Adding {@code history = 'discard'} asks to
    * start afresh, but a script that has it can run twice without losing anything the second time.

@@ -1,0 +1,49 @@
+package io.tidemark.dataflow;
+
+import io.tidemark.types.RelationId;
+import io.tidemark.plan.SkippedRows;
+import io.tidemark.types.SqlException;
+import static java.util.Objects.requireNonNull;
+import io.tidemark.storage.StorageFailure;
+
+/** A failure of one view's operators that no row accounts for. Its epoch cannot commit. */
+public final class ViewFailure extends RuntimeException {
+  private static final long serialVersionUID = 1;
+  private static final int MAX_REASON_CHARS = 300;
+
+  private final int view;
+
+  private ViewFailure(RelationId view, Throwable cause) {
+    super(reasonFor(cause), cause);
+    this.view = SkippedRows.viewOf(view).orElse(view).value();
+  }
+
+  /**
+   * Blames a view for what was thrown while it was at work. A view that it had passed rows on to
+   * keeps the blame, and so does the disk.
+   */
+  public static RuntimeException blaming(RelationId view, Throwable thrown) {
+    return thrown instanceof ViewFailure || thrown instanceof StorageFailure
+        ? (RuntimeException) thrown
+        : new ViewFailure(view, thrown);
+  }
+
+  /** Returns the view or upsert source that failed. */
+  public RelationId view() {
+    return new RelationId(view);
+  }
+
+  public String reason() {
+    return requireNonNull(getMessage());
+  }
+
+  private static String reasonFor(Throwable cause) {
+    String reason =
+        switch (cause) {
+          case SqlException known -> known.getMessage();
+          case ArithmeticException _ -> "a count of its rows is out of range (" + cause.getMessage() + ")";
+          default -> "internal error (" + cause + ")";
+        };
+    return reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS));
+  }
+}

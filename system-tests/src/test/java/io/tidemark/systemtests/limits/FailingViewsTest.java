@@ -1,0 +1,79 @@
+package io.tidemark.systemtests.limits;
+
+import org.junit.jupiter.api.Timeout;
+import java.sql.SQLException;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.TestInfo;
+
+/** A view that fails takes nothing with it but the views over it. */
+@Timeout(120)
+class FailingViewsTest {
+  private static final String FIVE_WAY_JOIN =
+      """
+      SELECT count(*) AS n FROM %1$s a JOIN %1$s b USING (k) JOIN %1$s c USING (k)
+      JOIN %1$s d USING (k) JOIN %1$s e USING (k)""";
+
+  @TempDir static Path dir;
+  private static Bystander small;
+
+  @BeforeAll
+  static void start() throws SQLException {
+    small = new Bystander(dir);
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    small.close();
+  }
+
+  @AfterEach
+  void nothingElseIsHarmed(TestInfo test) throws InterruptedException {
+    small.assertUnharmed(test.getDisplayName());
+  }
+
+  @Test
+  void aViewThatKeepsFailingIsSuspendedUntilItIsResumed() throws SQLException {
+    small.run("CREATE TABLE hot (k int)");
+    small.run("CREATE MATERIALIZED VIEW pairs AS " + FIVE_WAY_JOIN.formatted("hot"));
+    small.run("CREATE MATERIALIZED VIEW above AS SELECT n + 1 AS n FROM pairs");
+    small.run("CREATE MATERIALIZED VIEW beside AS SELECT count(*) AS n FROM hot");
+    small.run("INSERT INTO hot VALUES (2), (2)");
+    assertThat(small.run("SELECT n FROM pairs")).isEqualTo("32");
+
+    small.run("INSERT INTO hot SELECT 1 FROM generate_series(1, 10000)");
+    assertThat(small.run("SELECT n FROM beside")).isEqualTo("10002");
+    small.assertFails("SELECT n FROM pairs", "55000", "\"pairs\" is suspended: a count");
+    small.assertFails("SELECT n FROM above", "55000", "\"pairs\" is suspended");
+    assertThat(small.run("SELECT suspended FROM tidemark.relations WHERE name = 'above'"))
+        .startsWith("it reads \"pairs\", which is suspended");
+    small.assertFails("CREATE MATERIALIZED VIEW late AS SELECT n FROM pairs", "55000", "is suspended");
+    small.assertFails("ALTER MATERIALIZED VIEW above RESUME", "55000", "\"pairs\" is suspended");
+    small.assertFails("ALTER MATERIALIZED VIEW pairs RESUME", "55000", "cannot be kept up to date");
+
+    small.run("DELETE FROM hot WHERE k = 1");
+    small.run("INSERT INTO hot VALUES (2)");
+    small.run("ALTER MATERIALIZED VIEW pairs RESUME");
+    assertThat(small.run("SELECT n FROM above")).isEqualTo("244");
+    assertThat(small.run("SELECT count(suspended) FROM tidemark.relations WHERE name IN ('pairs', 'above')")).isEqualTo("0");
+  }
+
+  @Test
+  void aSuspendedViewCanBeReplacedOrDropped() throws SQLException {
+    small.run("CREATE TABLE skewed (k int)");
+    small.run("CREATE MATERIALIZED VIEW one AS " + FIVE_WAY_JOIN.formatted("skewed"));
+    small.run("CREATE MATERIALIZED VIEW two AS " + FIVE_WAY_JOIN.formatted("skewed"));
+    small.run("INSERT INTO skewed SELECT 1 FROM generate_series(1, 10000)");
+    small.assertFails("SELECT n FROM one", "55000", "is suspended");
+    small.assertFails("SELECT n FROM two", "55000", "is suspended");
+
+    small.run("DROP MATERIALIZED VIEW one");
+    small.run("CREATE OR REPLACE MATERIALIZED VIEW two AS SELECT count(*) AS n FROM skewed");
+    assertThat(small.run("SELECT n FROM two")).isEqualTo("10000");
+  }
+}
