@@ -35,7 +35,8 @@ final class DefinitionRows {
                   relation.name(),
                   Statement.ObjectKind.of(relation).noun(),
                   staleness(relation, snapshot),
-                  timeZone(relation), snapshot.catalog().suspended().get(relation.id()))));
+                  timeZone(relation),
+                  snapshot.catalog().suspended().get(relation.id()))));
     } else if (table.equals(SystemRelations.DEPENDENCIES)) {
       published.forEach(relation ->
           relation
@@ -59,7 +60,9 @@ final class DefinitionRows {
 
   private static @Nullable Interval staleness(Relation relation, Snapshot snapshot) {
     Duration staleness = snapshot.staleness(relation.id());
-    return relation instanceof Relation.PlainView || snapshot.catalog().suspended().containsKey(relation.id()) || staleness.compareTo(UNKNOWN_STALENESS) > 0
+    return relation instanceof Relation.PlainView
+            || snapshot.catalog().suspended().containsKey(relation.id())
+            || staleness.compareTo(UNKNOWN_STALENESS) > 0
         ? null
         : new Interval(0, 0, staleness.toMillis() * 1000);
   }

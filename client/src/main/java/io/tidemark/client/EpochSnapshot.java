@@ -34,7 +34,7 @@ final class EpochSnapshot implements Snapshot {
   private final ClusterClient client;
   private final EpochFeed.Heard heard;
   private final Stamp stamp;
- private final List<ViewError> errors;
+  private final List<ViewError> errors;
   private final int shardCount;
   private final long heardNanos;
   private final @Nullable ShardReader[] readers;
@@ -44,7 +44,7 @@ final class EpochSnapshot implements Snapshot {
     this.heard = heard;
     this.stamp = heard.epoch().stamp();
     this.errors = ViewError.withSuspensions(heard.epoch().errors(), heard.catalog());
-this.shardCount = shardCount;
+    this.shardCount = shardCount;
     this.readers = new ShardReader[shardCount];
     this.heardNanos = client.clock().nanos();
   }

@@ -1,7 +1,5 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.protocol.ToCoordinator;
-
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.epochs.BuildMeter;
@@ -25,6 +23,7 @@ import io.tidemark.protocol.Origin;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.Tempo;
+import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Platform;

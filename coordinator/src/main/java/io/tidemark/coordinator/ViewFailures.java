@@ -1,17 +1,17 @@
 package io.tidemark.coordinator;
 
-import org.slf4j.Logger;
-import java.util.Map;
-import io.tidemark.protocol.ToCoordinator;
-import java.util.Optional;
-import io.tidemark.types.RelationId;
-import java.util.HashMap;
-import java.time.Duration;
-import org.slf4j.LoggerFactory;
-import io.tidemark.plan.Relation;
-import io.tidemark.runtime.Clock;
 import io.tidemark.coordinator.state.LogRecord;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.RelationId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a view has failed too often. Each failure rolls all views back, so the second within

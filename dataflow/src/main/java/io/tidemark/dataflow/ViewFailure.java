@@ -1,10 +1,11 @@
 package io.tidemark.dataflow;
 
-import io.tidemark.types.RelationId;
-import io.tidemark.plan.SkippedRows;
-import io.tidemark.types.SqlException;
 import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.SkippedRows;
 import io.tidemark.storage.StorageFailure;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
 
 /** A failure of one view's operators that no row accounts for. Its epoch cannot commit. */
 public final class ViewFailure extends RuntimeException {
@@ -41,7 +42,8 @@ public final class ViewFailure extends RuntimeException {
     String reason =
         switch (cause) {
           case SqlException known -> known.getMessage();
-          case ArithmeticException _ -> "a count of its rows is out of range (" + cause.getMessage() + ")";
+          case ArithmeticException _ ->
+              "a count of its rows is out of range (" + cause.getMessage() + ")";
           default -> "internal error (" + cause + ")";
         };
     return reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS));

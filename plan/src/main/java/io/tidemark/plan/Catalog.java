@@ -1,7 +1,5 @@
 package io.tidemark.plan;
 
-import java.util.SortedMap;
-import java.util.TreeMap;
 import io.tidemark.plan.postgres.CatalogSchema;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
@@ -15,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,14 +28,19 @@ import org.jspecify.annotations.Nullable;
  * @param suspended the views that are no longer kept up to date, each with the reason
  */
 public record Catalog(
-    long version, int nextId, List<Relation> userRelations, List<Build> builds, List<User> users, SortedMap<RelationId, String> suspended) {
+    long version,
+    int nextId,
+    List<Relation> userRelations,
+    List<Build> builds,
+    List<User> users,
+    SortedMap<RelationId, String> suspended) {
   public static final int FIRST_USER_ID = 1000;
   public static final Catalog EMPTY = new Catalog(0, FIRST_USER_ID, List.of());
 
   /** Makes a catalog without builds or users. */
   public Catalog(long version, int nextId, List<Relation> userRelations) {
     this(version, nextId, userRelations, List.of(), List.of(), Collections.emptySortedMap());
-}
+  }
 
   /** Returns the system relations and then the users'. */
   public Stream<Relation> relations() {
@@ -128,7 +133,9 @@ public record Catalog(
             version + 1,
             nextId + ids.size(),
             List.copyOf(all),
-            Stream.concat(builds.stream(), Stream.of(build)).toList(), users, suspended);
+            Stream.concat(builds.stream(), Stream.of(build)).toList(),
+            users,
+            suspended);
     return relations.stream().anyMatch(Relation.View.class::isInstance)
         ? added
         : added.publishing(build);
@@ -144,7 +151,9 @@ public record Catalog(
             .map(relation ->
                 build.adds().contains(relation.id()) ? relation.withBuilding(false) : relation)
             .toList(),
-        builds.stream().filter(other -> !other.equals(build)).toList(), users, suspendedExcept(build.replaces()));
+        builds.stream().filter(other -> !other.equals(build)).toList(),
+        users,
+        suspendedExcept(build.replaces()));
   }
 
   /** Returns the catalog without some relations, and without all that they are built with. */
@@ -154,7 +163,9 @@ public record Catalog(
         version + 1,
         nextId,
         userRelations.stream().filter(relation -> !gone.contains(relation.id())).toList(),
-        builds.stream().filter(build -> !gone.contains(build.id())).toList(), users, suspendedExcept(gone));
+        builds.stream().filter(build -> !gone.contains(build.id())).toList(),
+        users,
+        suspendedExcept(gone));
   }
 
   /** Returns some relations, and all that is added by the builds that add or replace them. */
@@ -174,13 +185,16 @@ public record Catalog(
         version + 1,
         nextId,
         userRelations.stream().map(old -> old.id().equals(changed.id()) ? changed : old).toList(),
-        builds, users, suspended);
+        builds,
+        users,
+        suspended);
   }
 
   /** Returns the catalog in which a view, and every view over it, is no longer kept up to date. */
   public Catalog suspending(RelationId view, String reason) {
     SortedMap<RelationId, String> all = new TreeMap<>(suspended);
-    String inherited = "it reads \"%s\", which is suspended: %s".formatted(get(view).name(), reason);
+    String inherited =
+        "it reads \"%s\", which is suspended: %s".formatted(get(view).name(), reason);
     withDependents(view).stream()
         .filter(Relation.View.class::isInstance)
         .forEach(each -> all.putIfAbsent(each.id(), each.id().equals(view) ? reason : inherited));
@@ -205,6 +219,7 @@ public record Catalog(
         nextId,
         userRelations,
         builds,
-        Stream.concat(others, Stream.ofNullable(user)).toList(), suspended);
+        Stream.concat(others, Stream.ofNullable(user)).toList(),
+        suspended);
   }
 }

@@ -41,7 +41,7 @@ public final class CatalogChanges {
     Relation existing = named(catalog, relation.name()).orElse(null);
     if (existing == null) {
       refuseIfBeingReplaced(catalog, relation.dependencies());
- refuseIfSuspended(catalog, List.of(relation));
+      refuseIfSuspended(catalog, List.of(relation));
       return catalog.adding(relation);
     }
     if (create.ifNotExists()) {
@@ -79,7 +79,7 @@ public final class CatalogChanges {
     replace.versions().forEach(version -> inputs.addAll(version.dependencies()));
     replace.versions().forEach(version -> inputs.remove(version.id()));
     refuseIfBeingReplaced(catalog, inputs);
- refuseIfSuspended(catalog.removing(replace.replaced()), replace.versions());
+    refuseIfSuspended(catalog.removing(replace.replaced()), replace.versions());
     return catalog.adding(replace.versions(), replace.replaced(), replace.discards());
   }
 
@@ -99,11 +99,15 @@ public final class CatalogChanges {
 
   /** A new view would start from rows that are out of date. */
   private static void refuseIfSuspended(Catalog catalog, List<Relation> added) {
-    catalog.suspended().forEach((id, reason) -> {
-      if (added.stream().anyMatch(relation -> relation instanceof Relation.View view && view.dependencies().contains(id))) {
-        throw ViewError.suspended(id, reason).in(catalog.get(id).name());
-      }
-    });
+    catalog
+        .suspended()
+        .forEach((id, reason) -> {
+          if (added.stream()
+              .anyMatch(relation ->
+                  relation instanceof Relation.View view && view.dependencies().contains(id))) {
+            throw ViewError.suspended(id, reason).in(catalog.get(id).name());
+          }
+        });
   }
 
   private static SqlException stillBuilding(Relation relation) {

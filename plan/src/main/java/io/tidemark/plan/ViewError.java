@@ -1,10 +1,10 @@
 package io.tidemark.plan;
 
-import java.util.stream.Stream;
-import java.util.List;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A failure in a view that cannot be tied to one of its keys, such as in a WHERE clause. Reads of
@@ -19,7 +19,7 @@ public record ViewError(
   private static final String BACKLOG =
       "a burst of joined or expiring rows is still being worked off";
   private static final String SUSPENDED = "is suspended: ";
-private static final String TOO_LARGE = "a join has stopped because it would make more than ";
+  private static final String TOO_LARGE = "a join has stopped because it would make more than ";
 
   /** Counts the shards' tables that a building view has begun to load and not finished. */
   public static ViewError unfinishedLoads(RelationId view, long tables) {
@@ -47,14 +47,16 @@ private static final String TOO_LARGE = "a join has stopped because it would mak
     return catalog.suspended().isEmpty()
         ? errors
         : Stream.concat(
-                catalog.suspended().entrySet().stream().map(view -> suspended(view.getKey(), view.getValue())),
+                catalog.suspended().entrySet().stream()
+                    .map(view -> suspended(view.getKey(), view.getValue())),
                 errors.stream())
             .toList();
   }
 
   /** Says that a view is no longer kept up to date. */
   public static ViewError suspended(RelationId view, String reason) {
-    return new ViewError(view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, SUSPENDED + reason, "", 1);
+    return new ViewError(
+        view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, SUSPENDED + reason, "", 1);
   }
 
   /** Returns whether the error ends by itself. */
@@ -73,7 +75,9 @@ private static final String TOO_LARGE = "a join has stopped because it would mak
 
   public SqlException in(String viewName) {
     if (message.startsWith(SUSPENDED)) {
-      return new SqlException(state, "materialized view \"%s\" %s; resume, replace or drop it".formatted(viewName, message));
+      return new SqlException(
+          state,
+          "materialized view \"%s\" %s; resume, replace or drop it".formatted(viewName, message));
     }
     return new SqlException(
         state,

@@ -55,7 +55,7 @@ public final class Tenure {
       } catch (StorageFailure e) {
         throw e;
       } catch (RuntimeException e) {
- ended = true;
+        ended = true;
         control.execute(() -> onDataflowFailure.accept(e));
       }
     };

@@ -1,9 +1,9 @@
 package io.tidemark.worker;
 
-import io.tidemark.dataflow.ViewFailure;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
+import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.Placement;
@@ -260,7 +260,11 @@ public final class Worker {
             platform.clock(),
             open,
             lanes,
-            new Tenure(control, utilisation, this::fail, cause -> abandonGeneration(next.generation(), cause)),
+            new Tenure(
+                control,
+                utilisation,
+                this::fail,
+                cause -> abandonGeneration(next.generation(), cause)),
             reports::changed);
     Generation entering =
         new Generation(context, next, requests, new Transfers(context, copyLoop, copyRandom));
@@ -338,11 +342,13 @@ public final class Worker {
       reportUntilRecovery(new ToCoordinator.ViewFailed(failed, failure.view(), failure.reason()));
     }
     // The pause keeps a failure that recurs from filling the log.
-    control.schedule(RETRY_DATAFLOW_AFTER, () -> {
-      if (placement.generation() == failed) {
-        renewIncarnation();
-      }
-    });
+    control.schedule(
+        RETRY_DATAFLOW_AFTER,
+        () -> {
+          if (placement.generation() == failed) {
+            renewIncarnation();
+          }
+        });
   }
 
   private void reportUntilRecovery(ToCoordinator.ViewFailed report) {

@@ -163,7 +163,7 @@ public final class ClusterState {
       case LogRecord.FinishBuild finish -> finishBuild(finish, replies);
       case LogRecord.StopSource stop -> stoppedSources.putIfAbsent(stop.source(), stop.reason());
       case LogRecord.SuspendView(RelationId view, String reason) -> suspend(view, reason, replies);
-case LogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
+      case LogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
     }
     return replies;
   }

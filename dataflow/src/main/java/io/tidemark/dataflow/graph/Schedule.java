@@ -61,7 +61,11 @@ public final class Schedule {
 
   public Schedule(Catalog catalog, int shardCount) {
     ViewGraphs graphs = new ViewGraphs(catalog, shardCount);
-    catalog.relations().filter(relation -> !catalog.suspended().containsKey(relation.id())).flatMap(graphs::maintaining).forEach(this::add);
+    catalog
+        .relations()
+        .filter(relation -> !catalog.suspended().containsKey(relation.id()))
+        .flatMap(graphs::maintaining)
+        .forEach(this::add);
     tasks.forEach(this::addRoutes);
     tasksByStage =
         tasks.stream()

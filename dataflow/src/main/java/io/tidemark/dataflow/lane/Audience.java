@@ -59,11 +59,11 @@ final class Audience {
     if (rows.size() > 0) {
       for (Route route : listening) {
         try {
- wiring.sender(route, rows.size()).accept(rows);
- } catch (RuntimeException | StackOverflowError e) {
- throw ViewFailure.blaming(route.view(), e);
- }
- wiring.settle();
+          wiring.sender(route, rows.size()).accept(rows);
+        } catch (RuntimeException | StackOverflowError e) {
+          throw ViewFailure.blaming(route.view(), e);
+        }
+        wiring.settle();
       }
     }
   }

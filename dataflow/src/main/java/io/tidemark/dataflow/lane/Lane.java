@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.exchange.BlockReader;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Edge;
@@ -94,11 +94,11 @@ public final class Lane implements Dataflow {
       Schedule.Task task = schedule.tasks().get(number);
       running = task;
       try {
- visit(task, shard, state, epoch);
- } catch (RuntimeException | StackOverflowError e) {
- throw ViewFailure.blaming(task.view(), e);
- }
- unfinished.set(number, hasBacklog(task, state));
+        visit(task, shard, state, epoch);
+      } catch (RuntimeException | StackOverflowError e) {
+        throw ViewFailure.blaming(task.view(), e);
+      }
+      unfinished.set(number, hasBacklog(task, state));
     }
     index.visited(stage, shard, epoch, unfinished);
     running = null;

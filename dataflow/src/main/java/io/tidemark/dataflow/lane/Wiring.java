@@ -69,17 +69,15 @@ final class Wiring {
     inbox = new Inbox(schedule.channelCount());
     List<Schedule.Task> tasks = schedule.tasks();
     List<RelationId> ofTasks = tasks.stream().map(Schedule.Task::view).toList();
-List<RelationId> ofRoutes = schedule.routes().stream().map(Route::view).toList();
-NodeRunners makers = new NodeRunners(schedule, errors, limits.fanOut());
+    List<RelationId> ofRoutes = schedule.routes().stream().map(Route::view).toList();
+    NodeRunners makers = new NodeRunners(schedule, errors, limits.fanOut());
     runners = new Rack<>(budget, ofTasks, task -> makers.of(tasks.get(task)), _ -> {});
     senders = new Rack<>(budget, ofRoutes, this::newSender, _ -> {});
     sendingCombiners =
         new Rack<>(budget, ofTasks, task -> newCombiner(task, false), Combiner::drain);
-    directCombiners =
-        new Rack<>(budget, ofTasks, task -> newCombiner(task, true), Combiner::drain);
+    directCombiners = new Rack<>(budget, ofTasks, task -> newCombiner(task, true), Combiner::drain);
     List<Route> routes = schedule.routes();
-    shippers =
-        new Rack<>(budget, ofRoutes, route -> newShipper(routes.get(route)), Shipper::drain);
+    shippers = new Rack<>(budget, ofRoutes, route -> newShipper(routes.get(route)), Shipper::drain);
     unloaders = new Rack<>(budget, ofRoutes, route -> newUnloader(routes.get(route)), _ -> {});
     racks = List.of(runners, senders, sendingCombiners, directCombiners, shippers, unloaders);
   }

@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.scratch;
 
-import io.tidemark.types.RelationId;
 import io.tidemark.dataflow.ViewFailure;
+import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,7 +23,7 @@ public final class Rack<T> {
 
   private final ScratchBudget budget;
   private final List<RelationId> owners;
-private final IntFunction<T> maker;
+  private final IntFunction<T> maker;
   private final Consumer<T> beforeDropping;
   private final List<@Nullable Slot<T>> slots;
   private final List<Slot<T>> filled = new ArrayList<>();
@@ -42,8 +42,12 @@ private final IntFunction<T> maker;
   }
 
   /** Makes a rack with a place for each entry of {@code owners}, the view whose tool goes there. */
-public Rack(ScratchBudget budget, List<RelationId> owners, IntFunction<T> maker, Consumer<T> beforeDropping) {
- this.owners = owners;
+  public Rack(
+      ScratchBudget budget,
+      List<RelationId> owners,
+      IntFunction<T> maker,
+      Consumer<T> beforeDropping) {
+    this.owners = owners;
     this.budget = budget;
     this.maker = maker;
     this.beforeDropping = beforeDropping;

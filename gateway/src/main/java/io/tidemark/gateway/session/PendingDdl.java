@@ -57,7 +57,8 @@ public final class PendingDdl {
             after.nextId(),
             after.userRelations(),
             after.builds(),
-            after.users(), after.suspended());
+            after.users(),
+            after.suspended());
   }
 
   List<Entry> entries() {

@@ -1,24 +1,27 @@
 package io.tidemark.systemtests.limits;
 
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import io.tidemark.testkit.LocalCluster;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.testkit.LocalCluster;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A small cluster with a view that has nothing to do with a test's input. A thread writes to its
  * table all the time, and measures how long each change takes to show.
  */
 final class Bystander implements AutoCloseable {
-  /** Far above the promised two seconds, since a busy machine stalls too. The faults last longer. */
+  /**
+   * Far above the promised two seconds, since a busy machine stalls too. The faults last longer.
+   */
   private static final Duration STALL = Duration.ofSeconds(10);
 
   final LocalCluster cluster;
@@ -30,7 +33,9 @@ final class Bystander implements AutoCloseable {
   private volatile @Nullable SQLException failure;
 
   Bystander(Path dir) throws SQLException {
-    cluster = LocalCluster.start(dir, new LocalCluster.Options(3, 0, System.getProperty("memory", "1g"), 16, "", ""));
+    cluster =
+        LocalCluster.start(
+            dir, new LocalCluster.Options(3, 0, System.getProperty("memory", "1g"), 16, "", ""));
     sql = cluster.connect(0);
     run("CREATE TABLE beats (n bigint)");
     run("CREATE MATERIALIZED VIEW bystander AS SELECT count(*) AS n FROM beats");
@@ -56,10 +61,12 @@ final class Bystander implements AutoCloseable {
     assertFails(sql, statement, sqlState, message);
   }
 
-  static void assertFails(Connection connection, String statement, String sqlState, String message) {
+  static void assertFails(
+      Connection connection, String statement, String sqlState, String message) {
     assertThatThrownBy(() -> run(connection, statement))
         .hasMessageContaining(message)
-        .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(sqlState));
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(sqlState));
   }
 
   /** Checks that no node has died and the view has not stalled since the last check. */
@@ -69,8 +76,9 @@ final class Bystander implements AutoCloseable {
     }
     Duration longest = Duration.ofNanos(longestNanos.getAndSet(0));
     System.out.printf("%s: the bystander waited at most %d ms%n", input, longest.toMillis());
-    assertThat(cluster.status()).allMatch(node -> node.pid().isPresent(), "is alive after " + input);
-    assertThat(failure).as(input).isNull();
+    assertThat(cluster.status())
+        .allMatch(node -> node.pid().isPresent(), "is alive after " + input);
+    assertThat((Throwable) failure).as(input).isNull();
     assertThat(longest).as(input).isLessThan(STALL);
   }
 
@@ -82,7 +90,8 @@ final class Bystander implements AutoCloseable {
         String count = run(own, "SELECT n FROM bystander");
         longestNanos.accumulateAndGet(System.nanoTime() - start, Math::max);
         if (!count.equals(Long.toString(rounds.get() + 1))) {
-          throw new SQLException("the bystander counts %s after %d rows".formatted(count, rounds.get() + 1));
+          throw new SQLException(
+              "the bystander counts %s after %d rows".formatted(count, rounds.get() + 1));
         }
         rounds.incrementAndGet();
         LockSupport.parkNanos(Duration.ofMillis(50).toNanos());

@@ -1,15 +1,16 @@
 package io.tidemark.systemtests.limits;
 
-import org.junit.jupiter.api.Timeout;
-import java.sql.SQLException;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
-import org.junit.jupiter.api.BeforeAll;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A view that fails takes nothing with it but the views over it. */
 @Timeout(120)
@@ -17,7 +18,8 @@ class FailingViewsTest {
   private static final String FIVE_WAY_JOIN =
       """
       SELECT count(*) AS n FROM %1$s a JOIN %1$s b USING (k) JOIN %1$s c USING (k)
-      JOIN %1$s d USING (k) JOIN %1$s e USING (k)""";
+      JOIN %1$s d USING (k) JOIN %1$s e USING (k)\
+      """;
 
   @TempDir static Path dir;
   private static Bystander small;
@@ -52,7 +54,8 @@ class FailingViewsTest {
     small.assertFails("SELECT n FROM above", "55000", "\"pairs\" is suspended");
     assertThat(small.run("SELECT suspended FROM tidemark.relations WHERE name = 'above'"))
         .startsWith("it reads \"pairs\", which is suspended");
-    small.assertFails("CREATE MATERIALIZED VIEW late AS SELECT n FROM pairs", "55000", "is suspended");
+    small.assertFails(
+        "CREATE MATERIALIZED VIEW late AS SELECT n FROM pairs", "55000", "is suspended");
     small.assertFails("ALTER MATERIALIZED VIEW above RESUME", "55000", "\"pairs\" is suspended");
     small.assertFails("ALTER MATERIALIZED VIEW pairs RESUME", "55000", "cannot be kept up to date");
 
@@ -60,7 +63,10 @@ class FailingViewsTest {
     small.run("INSERT INTO hot VALUES (2)");
     small.run("ALTER MATERIALIZED VIEW pairs RESUME");
     assertThat(small.run("SELECT n FROM above")).isEqualTo("244");
-    assertThat(small.run("SELECT count(suspended) FROM tidemark.relations WHERE name IN ('pairs', 'above')")).isEqualTo("0");
+    assertThat(
+            small.run(
+                "SELECT count(suspended) FROM tidemark.relations WHERE name IN ('pairs', 'above')"))
+        .isEqualTo("0");
   }
 
   @Test

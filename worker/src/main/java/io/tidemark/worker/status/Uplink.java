@@ -100,7 +100,7 @@ public final class Uplink {
   }
 
   /** Sends a message past any relay. */
-public void tellCoordinators(ToCoordinator message) {
+  public void tellCoordinators(ToCoordinator message) {
     coordinators.get().forEach(node -> network.send(node, Channel.COORDINATOR, message));
   }
 }

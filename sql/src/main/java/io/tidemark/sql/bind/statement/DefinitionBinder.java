@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.sql.grammar.SqlParser.ResumeViewContext;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -20,6 +19,7 @@ import io.tidemark.sql.grammar.SqlParser.DropContext;
 import io.tidemark.sql.grammar.SqlParser.DropUserContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
 import io.tidemark.sql.grammar.SqlParser.ReconnectSourceContext;
+import io.tidemark.sql.grammar.SqlParser.ResumeViewContext;
 import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -71,8 +71,9 @@ final class DefinitionBinder {
           new Statement.PauseSource(
               userName(alter.qualifiedName()), alter.pause != null, skipsGaps(alter.withOptions()));
       case ReconnectSourceContext alter -> reconnect(alter, binding.catalog());
-      case ResumeViewContext resume -> Replacements.resume(userName(resume.qualifiedName()), binding.catalog());
-case DefineUserContext user -> UserBinder.bind(user);
+      case ResumeViewContext resume ->
+          Replacements.resume(userName(resume.qualifiedName()), binding.catalog());
+      case DefineUserContext user -> UserBinder.bind(user);
       case DropUserContext user -> UserBinder.bind(user);
       default -> throw Errors.unknownRule(definition);
     };

@@ -65,7 +65,9 @@ final class Replacements {
     Relation old =
         catalog
             .find(name)
-            .orElseThrow(() -> Errors.of(SqlState.UNDEFINED_TABLE, "materialized view \"%s\" does not exist", name));
+            .orElseThrow(() ->
+                Errors.of(
+                    SqlState.UNDEFINED_TABLE, "materialized view \"%s\" does not exist", name));
     Statement.ObjectKind.MATERIALIZED_VIEW.require(old);
     return of((Relation.Derived) bindAgain((Relation.Derived) old, catalog, old), null, catalog);
   }
