@@ -53,6 +53,14 @@ public interface Cluster {
     work.run();
   }
 
+  /**
+   * Completes once a large scan that starts now can run at full speed, so that a statement need not
+   * hold an epoch while it waits. It fails with 53000 if that takes long. Cancel it to stop waiting.
+   */
+  default CompletableFuture<?> scanTurn() {
+    return CompletableFuture.completedFuture(true);
+  }
+
   /** Returns how much room ingest leaves for queries at present. */
   Pressure pressure();
 

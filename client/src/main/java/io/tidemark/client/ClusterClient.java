@@ -133,6 +133,11 @@ public final class ClusterClient implements Cluster {
   }
 
   @Override
+  public CompletableFuture<?> scanTurn() {
+    return reads.scanTurn();
+  }
+
+  @Override
   public Pressure pressure() {
     return gauge.pressure();
   }

@@ -1,5 +1,10 @@
 package io.tidemark.client;
 
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.query.ReadCache;
+import java.util.BitSet;
+import io.tidemark.storage.TableId;
+import io.tidemark.storage.TableDirectory;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SystemRelations;
@@ -26,11 +31,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A committed epoch, read through a gateway's connection to the cluster. */
 final class EpochSnapshot implements Snapshot {
-  private static final int MAX_SHARED_READS = 16;
+  /**
+   * What the copies in this process can tell about all tables at this epoch.
+   *
+   * @param missing the shards of which they know nothing
+   */
+  private record Holdings(TableDirectory directory, BitSet missing) {}
 
-  private record Asked(int shard, ByteBuffer request) {}
-
-  private final Map<Asked, CompletableFuture<byte[]>> shared = new ConcurrentHashMap<>();
   private final ClusterClient client;
   private final EpochFeed.Heard heard;
   private final Stamp stamp;
@@ -38,6 +45,7 @@ final class EpochSnapshot implements Snapshot {
   private final int shardCount;
   private final long heardNanos;
   private final @Nullable ShardReader[] readers;
+  private volatile @Nullable Holdings holdings;
 
   EpochSnapshot(ClusterClient client, EpochFeed.Heard heard, int shardCount) {
     this.client = client;
@@ -131,7 +139,7 @@ final class EpochSnapshot implements Snapshot {
     // A race only makes a second reader.
     ShardReader reader = readers[shard];
     if (reader == null) {
-      reader = client.localShards().snapshot(shard, stamp);
+      reader = client.localShards().readers().snapshot(shard, stamp);
       readers[shard] = reader;
     }
     return reader;
@@ -139,23 +147,72 @@ final class EpochSnapshot implements Snapshot {
 
   @Override
   public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
-    return bulk
-        ? client.reads().read(stamp, shard, request, true)
-        : client.batches().read(stamp, shard, request);
+    if (!bulk) {
+      return client.batches().read(stamp, shard, request);
+    }
+    Scan scan = startScan();
+    CompletableFuture<byte[]> answer = scan.read(shard, request);
+    var _ = answer.whenComplete((_, _) -> scan.close());
+    return answer;
   }
 
   @Override
-  public CompletableFuture<byte[]> readShared(int shard, byte[] request) {
-    Asked asked = new Asked(shard, ByteBuffer.wrap(request));
-    CompletableFuture<byte[]> answer = shared.get(asked);
-    if (answer == null || answer.isCompletedExceptionally()) {
-      answer = client.reads().read(stamp, shard, request, false);
-      if (shared.size() < MAX_SHARED_READS) {
-        shared.put(asked, answer);
-      }
+  public Object workerOf(int shard) {
+    return client.reads().workerOf(shard);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readAtWorker(int shard, byte[] request) {
+    return client.reads().readAtWorker(stamp, shard, request);
+  }
+
+  @Override
+  public Scan startScan() {
+    return client.reads().startScan(stamp);
+  }
+
+  @Override
+  public ReadCache cache() {
+    return client.reads().cache();
+  }
+
+  @Override
+  public BitSet shardsWith(TableId table) {
+    Holdings known = holdings();
+    BitSet shards = (BitSet) known.missing.clone();
+    known.directory.addShardsWith(table, epoch(), shardCount, shards);
+    return shards;
+  }
+
+  @Override
+  public long unchangedSince(TableId table, boolean singleton, long epoch) {
+    TableDirectory present = client.localShards().directory().get();
+    if (present == null || present.lastChange(table) >= epoch) {
+      return epoch;
     }
-    // One query's cancel must not reach the others.
-    return answer.copy();
+    Holdings known = holdings();
+    boolean knowsAll = singleton ? !known.missing.get(Dataflow.SINGLETON_SHARD) : known.missing.isEmpty();
+    return knowsAll ? Math.min(epoch, known.directory.lastChange(table)) : epoch;
+  }
+
+  private Holdings holdings() {
+    Holdings known = holdings;
+    if (known == null) {
+      LocalShards local = client.localShards();
+      TableDirectory directory = local.directory().get();
+      BitSet missing = new BitSet();
+      for (int shard = 0; directory != null && shard < shardCount; shard++) {
+        missing.set(shard, local.readers().snapshot(shard, stamp) == null);
+      }
+      // A store that was opened meanwhile has a directory of its own.
+      if (directory == null || !directory.equals(local.directory().get())) {
+        directory = new TableDirectory();
+        missing.set(0, shardCount);
+      }
+      known = new Holdings(directory, missing);
+      holdings = known;
+    }
+    return known;
   }
 
   /** Returns the epochs that users had pinned when this one was announced. */

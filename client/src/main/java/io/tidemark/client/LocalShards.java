@@ -1,14 +1,23 @@
 package io.tidemark.client;
 
+import java.util.function.Supplier;
+import io.tidemark.storage.TableDirectory;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Stamp;
 import org.jspecify.annotations.Nullable;
 
-/** The copies that this process holds, which a gateway reads in place. */
-public interface LocalShards {
+/**
+ * The copies that this process holds, which a gateway reads in place.
+ *
+ * @param directory gives that of the store which is open at the moment, if one is
+ */
+public record LocalShards(Readers readers, Supplier<@Nullable TableDirectory> directory) {
   /** For a node that is no worker. */
-  LocalShards NONE = (_, _) -> null;
+  public static final LocalShards NONE = new LocalShards((_, _) -> null, () -> null);
 
-  /** Returns a reader of a committed epoch, or null if there is no copy here that holds it. */
-  @Nullable ShardReader snapshot(int shard, Stamp stamp);
+  /** Opens copies. */
+  public interface Readers {
+    /** Returns a reader of a committed epoch, or null if there is no copy here that holds it. */
+    @Nullable ShardReader snapshot(int shard, Stamp stamp);
+  }
 }

@@ -12,25 +12,17 @@ final class PressureGauge {
   /** Half of the promised freshness, so that queries give way before the promise is broken. */
   private static final long BEHIND_MILLIS = 1000;
 
-  /**
-   * Scans can wait, and the lag goes on rising for a while after they have begun to. A healthy lag
-   * reads as up to half a second, since brokers are asked for their ends only five times a second.
-   */
-  private static final long SCANS_YIELD_MILLIS = 750;
-
   private static final long BEHIND_FOR_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long STRAINED_FOR_NANOS = Duration.ofMillis(10).toNanos();
 
   private final Clock clock;
   private Map<RelationId, SourceProgress> previous = Map.of();
   private volatile long behindUntilNanos;
-  private volatile long scansYieldUntilNanos;
   private volatile long strainedUntilNanos;
 
   PressureGauge(Clock clock) {
     this.clock = clock;
     behindUntilNanos = clock.nanos();
-    scansYieldUntilNanos = behindUntilNanos;
     strainedUntilNanos = behindUntilNanos;
   }
 
@@ -40,10 +32,9 @@ final class PressureGauge {
       SourceProgress before = previous.get(id);
       long lagMillis = clock.wallMillis() - Math.max(0, progress.completeMillis());
       if (before != null
-          && lagMillis > SCANS_YIELD_MILLIS
+          && lagMillis > BEHIND_MILLIS
           && !Arrays.equals(progress.offsets(), before.offsets())) {
-        scansYieldUntilNanos = clock.nanos() + BEHIND_FOR_NANOS;
-        behindUntilNanos = lagMillis > BEHIND_MILLIS ? scansYieldUntilNanos : behindUntilNanos;
+        behindUntilNanos = clock.nanos() + BEHIND_FOR_NANOS;
       }
     });
     previous = sources;
@@ -51,10 +42,6 @@ final class PressureGauge {
 
   void workerIsStrained() {
     strainedUntilNanos = clock.nanos() + STRAINED_FOR_NANOS;
-  }
-
-  boolean scansMustYield() {
-    return clock.nanos() - scansYieldUntilNanos < 0;
   }
 
   Pressure pressure() {

@@ -1,5 +1,7 @@
 package io.tidemark.client;
 
+import io.tidemark.query.ShardAccess;
+import io.tidemark.query.ReadCache;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
@@ -41,10 +43,21 @@ final class ReadRouter {
   private final Lease lease;
   private final PressureGauge gauge;
   private final ScanQueue scans;
+  private final ReadCache cache = new ReadCache(Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32));
   private final AtomicLong ids;
   private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
 
+  /** What a read is, which decides who is asked first and how long it may take. */
+  private enum Kind {
+    POINT,
+    /** As quick as a point read, but for several shards of one worker. */
+    SWEEP,
+    FIRST_PAGE,
+    LATER_PAGE
+  }
+
   private static final class Pending {
+    final Kind kind;
     final ShardRequest.Read read;
     final long startedNanos;
 
@@ -52,7 +65,8 @@ final class ReadRouter {
     final AtomicInteger attempts = new AtomicInteger();
     volatile long retryNanos;
 
-    Pending(ShardRequest.Read read, long startedNanos, CompletableFuture<byte[]> result) {
+    Pending(Kind kind, ShardRequest.Read read, long startedNanos, CompletableFuture<byte[]> result) {
+      this.kind = kind;
 
       this.result = result;
       this.read = read;
@@ -67,14 +81,52 @@ final class ReadRouter {
     this.feed = feed;
     this.lease = lease;
     this.gauge = gauge;
-    this.scans = new ScanQueue(feed::placement);
+    this.scans = new ScanQueue(clock, () -> feed.placement().addresses().size());
     this.ids = new AtomicLong(platform.newRandom().nextLong());
   }
 
-  CompletableFuture<byte[]> read(Stamp stamp, int shard, byte[] request, boolean bulk) {
-    Supplier<CompletableFuture<byte[]>> read =
-        () -> start(stamp, shard, request, bulk, new CompletableFuture<>());
-    return holding(stamp, bulk ? () -> scans.add(read) : read);
+  ReadCache cache() {
+    return cache;
+  }
+
+  /** Returns the worker that is asked first for a sweep or a page. */
+  NodeId workerOf(int shard) {
+    return feed.placement().shards().get(shard).leader();
+  }
+
+  CompletableFuture<byte[]> read(Stamp stamp, int shard, byte[] request) {
+    return holding(stamp, () -> start(stamp, shard, request, Kind.POINT, new CompletableFuture<>()));
+  }
+
+  CompletableFuture<byte[]> readAtWorker(Stamp stamp, int shard, byte[] request) {
+    return holding(stamp, () -> start(stamp, shard, request, Kind.SWEEP, new CompletableFuture<>()));
+  }
+
+  CompletableFuture<?> scanTurn() {
+    return scans.scanTurn();
+  }
+
+  ShardAccess.Scan startScan(Stamp stamp) {
+    Snapshot.Hold hold = lease.hold(stamp.epoch());
+    ScanQueue.Scan pages = scans.newScan();
+    return new ShardAccess.Scan() {
+      @Override
+      public CompletableFuture<byte[]> read(int shard, byte[] request) {
+        return pages.add(first ->
+            holding(stamp, () -> start(stamp, shard, request, first ? Kind.FIRST_PAGE : Kind.LATER_PAGE, new CompletableFuture<>())));
+      }
+
+      @Override
+      public boolean isLarge() {
+        return pages.isLarge();
+      }
+
+      @Override
+      public void close() {
+        pages.close();
+        hold.close();
+      }
+    };
   }
 
   static SqlException unanswered(int shard) {
@@ -84,7 +136,7 @@ final class ReadRouter {
 
   /** Gets a point read answered that a batch could not. */
   void takeOver(Stamp stamp, int shard, byte[] request, CompletableFuture<byte[]> result) {
-    var _ = holding(stamp, () -> start(stamp, shard, request, false, result));
+    var _ = holding(stamp, () -> start(stamp, shard, request, Kind.POINT, result));
   }
 
   /** Another copy may be asked long after the epoch would otherwise have been given up. */
@@ -96,11 +148,11 @@ final class ReadRouter {
   }
 
   private CompletableFuture<byte[]> start(
-      Stamp stamp, int shard, byte[] request, boolean bulk, CompletableFuture<byte[]> result) {
-    boolean behind = bulk && gauge.scansMustYield();
+      Stamp stamp, int shard, byte[] request, Kind kind, CompletableFuture<byte[]> result) {
+    boolean bulk = kind == Kind.FIRST_PAGE || kind == Kind.LATER_PAGE;
     Pending read =
-        new Pending(
-            new ShardRequest.Read(ids.incrementAndGet(), stamp, shard, bulk, behind, request),
+        new Pending(kind,
+            new ShardRequest.Read(ids.incrementAndGet(), stamp, shard, bulk, kind == Kind.LATER_PAGE, request),
             clock.nanos(),
             result);
     pending.put(read.read.id(), read);
@@ -137,6 +189,7 @@ final class ReadRouter {
   }
 
   void tick() {
+    scans.advance();
     long now = clock.nanos();
     pending.values().removeIf(read -> read.result.isDone());
     for (Pending read : pending.values()) {
@@ -169,9 +222,10 @@ final class ReadRouter {
     ShardPlacement shard = feed.placement().shards().get(read.read.shard());
     List<NodeId> copies = new ArrayList<>(shard.holders());
     List<NodeId> inSync = copies.subList(0, shard.inSync().size());
-    int local = read.read.bulk() ? -1 : inSync.indexOf(network.self());
+    boolean point = read.kind == Kind.POINT;
+    int local = point ? inSync.indexOf(network.self()) : -1;
     Collections.rotate(
-        inSync, local >= 0 ? -local : -inSync.indexOf(shard.leader()) - (read.read.bulk() ? 0 : 1));
+        inSync, local >= 0 ? -local : -inSync.indexOf(shard.leader()) - (point ? 1 : 0));
 
     return copies;
   }

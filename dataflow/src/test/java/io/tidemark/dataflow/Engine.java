@@ -341,7 +341,12 @@ final class Engine {
     BytesVector keys = new BytesVector();
     int shard = layout.newKeyEncoder(key.length, shards.size()).encode(columns, 1, keys)[0];
     if (!layout.hasWholeKey() || key.length < layout.keyColumns().size()) {
-      return Rows.print(scan(layout, shard, KeyRange.prefixed(keys.bytes(0))));
+      KeyRange range = KeyRange.prefixed(keys.bytes(0));
+      return Rows.print(
+          IntStream.range(shard, shard + layout.spreadOf(key.length, shards.size()))
+              .boxed()
+              .flatMap(each -> scan(layout, each % shards.size(), range).stream())
+              .toList());
     }
     BytesVector values = new BytesVector();
     shards.get(shard).get(layout.table(), keys, values);

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import io.tidemark.dataflow.graph.ViewGraphs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -113,7 +114,7 @@ class ViewsTest {
 
   @Test
   void aViewThatKeepsItsInputsKeyNeedsNoFurtherStage() {
-    view("daily", "SELECT shop, day, sum(amount) AS amount FROM sales GROUP BY shop, day");
+    view("daily", "SELECT shop, date '2027-01-01' + day::int AS day, sum(amount) AS amount FROM sales GROUP BY 1, 2");
     view("best", "SELECT shop, max(amount) AS amount FROM daily GROUP BY shop");
     view("good", "SELECT amount, shop FROM best WHERE amount > 5");
     engine.insert("sales", "7,1,5,", "7,2,6,", "8,1,2,").commit();
@@ -191,7 +192,17 @@ class ViewsTest {
   }
 
   @Test
-  void groupsShareAShardOnlyByAColumnThatShouldHaveManyValues() {
+  void groupsThatShareTheirFirstColumnLieInABandUnlessTheyDifferOnlyInTime() {
+    assertThat(spreadOfFirstColumn("", "shop, note")).isEqualTo(16);
+    assertThat(spreadOfFirstColumn("", "note, shop, day")).isEqualTo(16);
+    assertThat(spreadOfFirstColumn("", "shop % 3, note")).isEqualTo(16);
+    assertThat(spreadOfFirstColumn("", "note, date_trunc('hour', timestamp '2027-01-01' + shop * interval '1 s')")).isEqualTo(1);
+    assertThat(spreadOfFirstColumn("WITH (shard_by = 'all_columns')", "shop, day")).isEqualTo(256);
+    assertThat(spreadOfFirstColumn("WITH (shard_by = 'first_column')", "note, shop")).isEqualTo(1);
+  }
+
+  @Test
+  void groupsOfTheFirstLayoutShareAShardOnlyByAColumnThatShouldHaveManyValues() {
     assertThat(shardKeyLength("", "shop, note")).isEqualTo(1);
     assertThat(shardKeyLength("", "note, shop, day")).isEqualTo(2);
     assertThat(shardKeyLength("", "shop % 3, note")).isEqualTo(2);
@@ -199,13 +210,23 @@ class ViewsTest {
     assertThat(shardKeyLength("WITH (shard_by = 'first_column')", "note, day")).isEqualTo(1);
   }
 
+  private int spreadOfFirstColumn(String options, String keys) {
+    return layoutOf(options, keys, Relation.View.LAYOUT_VERSION).spreadOf(1, 256);
+  }
+
   private int shardKeyLength(String options, String keys) {
+    return layoutOf(options, keys, 0).shardKeyLength();
+  }
+
+  private StoredLayout layoutOf(String options, String keys, int version) {
     engine.create(
         "CREATE MATERIALIZED VIEW v %s AS SELECT %s, count(*) FROM sales GROUP BY %2$s"
             .formatted(options, keys));
-    int length = StoredLayout.of(engine.catalog(), engine.relation("v").id()).shardKeyLength();
+    Relation.View view = (Relation.View) engine.relation("v");
+    StoredLayout layout = StoredLayout.of(new ViewGraphs(engine.catalog()).of(
+        new Relation.View(view.id(), view.name(), view.columns(), view.definition(), view.plan(), view.options(), view.indexKey(), false, view.starts(), version)));
     engine.drop("v");
-    return length;
+    return layout;
   }
 
   @Test

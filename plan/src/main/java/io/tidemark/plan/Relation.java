@@ -126,6 +126,8 @@ public sealed interface Relation {
    * @param indexKey that order, or empty if this is no index
    * @param starts the offsets from which it counts each source. One that is missing counts from
    *     where the source began.
+   * @param layoutVersion the rules by which its rows and state are placed and stored. A view keeps
+   *     those under which it was created.
    */
   record View(
       RelationId id,
@@ -136,8 +138,12 @@ public sealed interface Relation {
       Map<String, String> options,
       List<SortKey> indexKey,
       boolean building,
-      Map<RelationId, List<Long>> starts)
+      Map<RelationId, List<Long>> starts,
+      int layoutVersion)
       implements Derived {
+    /** The layout of new views. Those of release 0.1.0 have 0. */
+    public static final int LAYOUT_VERSION = 1;
+
     /** Makes a view whose build has not started. */
     public View(
         RelationId id,
@@ -148,7 +154,7 @@ public sealed interface Relation {
         Map<String, String> options,
         List<SortKey> indexKey,
         boolean building) {
-      this(id, name, columns, definition, plan, options, indexKey, building, Map.of());
+      this(id, name, columns, definition, plan, options, indexKey, building, Map.of(), LAYOUT_VERSION);
     }
 
     /** Makes a view that is never bound again. */
@@ -190,16 +196,16 @@ public sealed interface Relation {
           options,
           indexKey,
           building,
-          starts);
+          starts, layoutVersion);
     }
 
     @Override
     public View withBuilding(boolean hidden) {
-      return new View(id, name, columns, definition, plan, options, indexKey, hidden, starts);
+      return new View(id, name, columns, definition, plan, options, indexKey, hidden, starts, layoutVersion);
     }
 
     public View startingAt(Map<RelationId, List<Long>> offsets) {
-      return new View(id, name, columns, definition, plan, options, indexKey, building, offsets);
+      return new View(id, name, columns, definition, plan, options, indexKey, building, offsets, layoutVersion);
     }
   }
 

@@ -8,12 +8,12 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface ShardRequest {
   /**
-   * Reads one shard at exactly one committed epoch.
+   * Reads a shard, and perhaps others that the worker has, at exactly one committed epoch.
    *
    * @param bulk whether it is a page of a scan
-   * @param behind whether the gateway sees ingest trailing its sources
+   * @param large whether that scan has had many pages, so that those of other scans go first
    */
-  record Read(long id, Stamp stamp, int shard, boolean bulk, boolean behind, byte[] request)
+  record Read(long id, Stamp stamp, int shard, boolean bulk, boolean large, byte[] request)
       implements ShardRequest {}
 
   /** Point reads at one epoch: a shard and a request for each. */

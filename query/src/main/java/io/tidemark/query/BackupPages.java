@@ -45,7 +45,7 @@ public final class BackupPages {
   public static void load(byte[] page, Loader.Sink shard) {
     WireReader in = new WireReader(page);
     var _ = in.readOptionalBytes();
-    TableId table = readTable(in);
+    TableId table = in.readTable();
     BytesVector keys = new BytesVector();
     BytesVector values = new BytesVector();
     in.readVector(keys);
@@ -55,7 +55,7 @@ public final class BackupPages {
 
   public static byte[] serve(WireReader request, ShardReader shard) {
     WireReader position = new WireReader(request.readBytes());
-    TableId table = readTable(position);
+    TableId table = position.readTable();
     byte[] after = position.readOptionalBytes();
     BytesVector keys = new BytesVector();
     BytesVector values = new BytesVector();
@@ -76,23 +76,14 @@ public final class BackupPages {
                 .min(ORDER)
                 .map(other -> position(other, null))
                 .orElse(null);
-    return writeTable(new WireWriter().writeBytes(next), table)
+    return new WireWriter().writeBytes(next).writeTable(table)
         .writeVector(keys, 0)
         .writeVector(values, 0)
         .toBytes();
   }
 
   private static byte[] position(TableId table, byte @Nullable [] after) {
-    return writeTable(new WireWriter(), table).writeBytes(after).toBytes();
+    return new WireWriter().writeTable(table).writeBytes(after).toBytes();
   }
 
-  private static WireWriter writeTable(WireWriter out, TableId table) {
-    return out.writeLong(table.relation().value())
-        .writeLong(table.part())
-        .writeBoolean(table.ordered());
-  }
-
-  private static TableId readTable(WireReader in) {
-    return new TableId(new RelationId(in.readInt()), in.readInt(), in.readBoolean());
-  }
 }

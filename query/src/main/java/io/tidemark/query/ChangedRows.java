@@ -24,6 +24,11 @@ public record ChangedRows(ShardAccess later, long earlierEpoch, boolean before)
     return null;
   }
 
+  @Override
+  public Object workerOf(int shard) {
+    return later.workerOf(shard);
+  }
+
   /** Any such read may have to compare all of a shard's rows. */
   @Override
   public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {

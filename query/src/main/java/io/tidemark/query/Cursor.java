@@ -1,5 +1,6 @@
 package io.tidemark.query;
 
+import org.jspecify.annotations.Nullable;
 /**
  * One execution of a query, for one thread at a time. It works only inside {@link #next}, so a
  * client that stops reading holds no more than the pages that are in flight.
@@ -11,6 +12,11 @@ public interface Cursor extends AutoCloseable {
    * @throws SqlException if the query fails. Only {@link #close} may follow.
    */
   Step next();
+
+  /** Returns the whole result if this cursor only repeats one that an earlier run has left. */
+  default @Nullable SharedResult shared() {
+    return null;
+  }
 
   /** Cancels the query if it is unfinished, and recycles its memory. A second call does nothing. */
   @Override

@@ -21,8 +21,17 @@ public interface PreparedQuery {
     return new PlannedQuery(query.plan(), catalog, QueryMemory.OF_PROCESS);
   }
 
-  /** Returns whether it may read more than a few keys, so that its epoch must be held. */
+  /** Returns whether it reads a relation other than by key, however small that is. */
+  boolean mayScan();
+
+  /**
+   * Returns whether its next run is likely to scan more than a few rows: it may scan, and its last
+   * run, if there was one, did. A run that scans unexpectedly holds its own epoch.
+   */
   boolean scans();
+
+  /** Returns whether its last run was a large scan, so that the next should wait for a turn. */
+  boolean scansMuch();
 
   /** Returns the relations that it names, in order of their ids. */
   List<RelationId> reads();

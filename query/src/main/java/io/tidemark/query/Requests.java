@@ -1,5 +1,7 @@
 package io.tidemark.query;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
 import io.tidemark.plan.Catalog;
 import io.tidemark.query.worker.ShardReads;
 import io.tidemark.query.write.ShardWrites;
@@ -21,8 +23,8 @@ public final class Requests implements ShardRequests {
   }
 
   @Override
-  public byte[] read(byte[] request, ShardReader shard) {
-    return reads.read(request, shard);
+  public byte[] read(byte[] request, ShardReader shard, IntFunction<@Nullable ShardReader> others) {
+    return reads.read(request, shard, others);
   }
 
   @Override

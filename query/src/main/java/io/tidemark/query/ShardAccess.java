@@ -1,6 +1,9 @@
 package io.tidemark.query;
 
 import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.SqlException;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +23,54 @@ public interface ShardAccess {
    */
   CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk);
 
-  /** Makes a point read that many queries are likely to repeat, and may share an answer to it. */
-  default CompletableFuture<byte[]> readShared(int shard, byte[] request) {
+  /** Returns something that is equal for the shards that one request can go through. */
+  default Object workerOf(int shard) {
+    return shard;
+  }
+
+  /** Makes a point read, and tries the {@linkplain #workerOf shard's worker} first. */
+  default CompletableFuture<byte[]> readAtWorker(int shard, byte[] request) {
     return read(shard, request, false);
+  }
+
+  /** Starts the bulk reads of one statement, which go to the shards' workers first. */
+  default Scan startScan() {
+    return (shard, request) -> read(shard, request, true);
+  }
+
+  /** Returns, as a new set, all shards but some that are known to have no row of the table. */
+  default BitSet shardsWith(TableId table) {
+    BitSet all = new BitSet();
+    all.set(0, shardCount());
+    return all;
+  }
+
+  /** Returns where queries share what they have read, or null if they must not. */
+  default @Nullable ReadCache cache() {
+    return null;
+  }
+
+  /**
+   * Returns an epoch since which a table's rows have been as they are at this one.
+   *
+   * @param singleton whether they are all in the singleton shard
+   * @param epoch this one's number, which is the answer if nothing more is known
+   */
+  default long unchangedSince(TableId table, boolean singleton, long epoch) {
+    return epoch;
+  }
+
+  /** One statement's bulk reads. Its epoch stays readable until it is closed. */
+  interface Scan extends AutoCloseable {
+    /** Works as {@link ShardAccess#read} does, and fails if the scan gets no turn in time. */
+    CompletableFuture<byte[]> read(int shard, byte[] request);
+
+    /** Returns whether it has read so much that it needed a turn among the large scans. */
+    default boolean isLarge() {
+      return false;
+    }
+
+    @Override
+    default void close() {}
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.query;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
 import io.tidemark.plan.Catalog;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
@@ -12,9 +14,11 @@ public interface ShardRequests {
   /**
    * Runs one bounded step of a query, from any thread.
    *
+   * @param shard the one that the request was sent to
+   * @param others gives this node's copies of other shards, at the same epoch, if it has them
    * @throws SqlException if the query fails
    */
-  byte[] read(byte[] request, ShardReader shard);
+  byte[] read(byte[] request, ShardReader shard, IntFunction<@Nullable ShardReader> others);
 
   /**
    * Runs a transaction's writes against the latest state of users' tables, all or nothing.

@@ -23,12 +23,12 @@ class ExplanationsTest {
             "  Look up seller_hourly by seller_id; range of hour_start; in key order; filter");
     assertThat(explain("SELECT * FROM seller_revenue ORDER BY revenue DESC LIMIT 3"))
         .containsExactly(
-            "Sort and limit",
-            "  Scan index seller_revenue_revenue_idx in all shards; in key order");
+            "Limit",
+            "  Scan index seller_revenue_revenue_idx in one band; in key order");
     assertThat(explain("SELECT count(*) FROM fraud_score WHERE score > 90"))
         .containsExactly(
             "Aggregate, first in each shard",
-            "  Scan index fraud_score_score_orders_idx in all shards; range of score; filter");
+            "  Scan index fraud_score_score_orders_idx in one band; range of score; filter");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.query;
 
+import java.util.function.IntPredicate;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
@@ -27,6 +28,12 @@ final class FakeAccess implements ShardAccess {
   private final Random random = new Random(1);
   private final List<Runnable> undelivered = new ArrayList<>();
   IntFunction<Copy> copies = _ -> Copy.LOCAL;
+  /** Without one, even a small table is scanned at its shards. */
+  ReadCache cache = new ReadCache(1 << 20);
+
+  IntPredicate workerHas = _ -> true;
+  long unchangedSince = Long.MAX_VALUE;
+  int workers = 3;
   SqlException outage;
   int pointRequests;
   int bulkRequests;
@@ -61,6 +68,21 @@ final class FakeAccess implements ShardAccess {
     return answer;
   }
 
+  @Override
+  public Object workerOf(int shard) {
+    return shard % workers;
+  }
+
+  @Override
+  public ReadCache cache() {
+    return cache;
+  }
+
+  @Override
+  public long unchangedSince(TableId table, boolean singleton, long epoch) {
+    return Math.min(unchangedSince, epoch);
+  }
+
   void deliverUntil(CompletableFuture<?> awaited) {
     while (!awaited.isDone()) {
       undelivered.remove(random.nextInt(undelivered.size())).run();
@@ -81,7 +103,7 @@ final class FakeAccess implements ShardAccess {
     if (outage != null) {
       throw outage;
     }
-    byte[] answer = database.requests.read(request, database.shards().get(shard));
+    byte[] answer = database.requests.read(request, database.shards().get(shard), other -> workerHas.test(other) ? database.shards().get(other) : null);
     answerBytes += answer.length;
     return answer;
   }

@@ -33,6 +33,7 @@ class IndexesTest {
     Random random = new Random(seed);
     List<FakeAccess.Copy> copies = List.of(FakeAccess.Copy.values());
     indexed.access.copies = _ -> copies.get(random.nextInt(copies.size()));
+    ReadCache cache = indexed.access.cache;
     List<List<String>> keys = new ArrayList<>();
     for (int round = 0; round < 6; round++) {
       for (String write : writes(random, round)) {
@@ -50,6 +51,7 @@ class IndexesTest {
               .formatted(String.join(", ", keys.getLast())));
       for (int i = 0; i < 60; i++) {
         String query = query(random, keys.get(random.nextInt(keys.size())));
+        indexed.access.cache = i % 2 == 0 ? cache : null;
         String relation = pick(random, "t", "v");
 
         assertThat(indexed.query(query.replace("@", relation)))
@@ -80,7 +82,8 @@ class IndexesTest {
 
     assertThat(indexed.query("SELECT id FROM v ORDER BY b DESC LIMIT 2 OFFSET 1"))
         .containsExactly("2998", "2997");
-    assertThat(indexed.access.bulkRequests).isEqualTo(4);
+    assertThat(indexed.access.pointRequests).isEqualTo(4);
+    assertThat(indexed.access.bulkRequests).isZero();
     assertThat(indexed.access.answerBytes).isLessThan(300);
   }
 
@@ -124,14 +127,14 @@ class IndexesTest {
     int fixed = random.nextInt(3);
     for (String column : columns.subList(0, fixed)) {
       conditions.add(
-          pick(random, "%s = %s", "%s = %s", "%s IN (%s, %s)")
+          pick(random, "%s = %s", "%s = %s", "%s IN (%s, %s)", "%s IS NULL")
               .formatted(column, value(random, column), value(random, column)));
     }
     for (int bounds = random.nextInt(3); bounds > 0; bounds--) {
       String column = columns.get(fixed);
       conditions.add(
-          pick(random, "%s %s %s", "%3$s %2$s %1$s")
-              .formatted(column, pick(random, "<", "<=", ">", ">="), value(random, column)));
+          pick(random, "%s %s %s", "%3$s %2$s %1$s", "(%s %s %s OR (%1$s = %s AND id > 900))")
+              .formatted(column, pick(random, "<", "<=", ">", ">="), value(random, column), value(random, column)));
     }
     String where = " WHERE " + String.join(" AND ", conditions);
     String order = String.join(", ", key.subList(random.nextInt(fixed + 1), key.size()));

@@ -44,6 +44,8 @@ class PostgresAgreesTest {
     Random random = new Random(seed);
     List<FakeAccess.Copy> copies = List.of(FakeAccess.Copy.values());
     client.access.copies = _ -> copies.get(random.nextInt(copies.size()));
+    client.access.workerHas = _ -> random.nextInt(4) > 0;
+    ReadCache cache = client.access.cache;
     try (Connection connection = server.connect()) {
       postgres = connection.createStatement();
       postgres.execute(
@@ -56,6 +58,7 @@ class PostgresAgreesTest {
             .isEqualTo(expectedOutcome(single));
         compareTransaction(Stream.generate(sql::write).limit(random.nextInt(6)).toList());
         for (int i = 0; i < 4; i++) {
+          client.access.cache = i % 2 == 0 ? cache : null;
           compareQuery(sql.query());
         }
       }

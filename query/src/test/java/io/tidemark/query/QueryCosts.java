@@ -179,7 +179,7 @@ final class QueryCosts {
     @Override
     public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
       return CompletableFuture.supplyAsync(
-          () -> database.requests.read(request, readers[shard]), executor);
+          () -> database.requests.read(request, readers[shard], _ -> null), executor);
     }
   }
 }

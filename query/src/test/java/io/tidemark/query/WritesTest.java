@@ -160,6 +160,7 @@ class WritesTest {
 
   @Test
   void aCancelledStatementAsksForNoMore() {
+    client.access.copies = _ -> FakeAccess.Copy.NONE;
     client
         .start(
             transaction,

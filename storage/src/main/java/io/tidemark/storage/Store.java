@@ -32,6 +32,8 @@ public interface Store extends AutoCloseable {
    */
   void retain(Retention retention);
 
+  TableDirectory directory();
+
   long memoryBudgetBytes();
 
   /** Takes no lock, and a few microseconds. */

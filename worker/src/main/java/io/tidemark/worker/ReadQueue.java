@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads that wait for threads of their own, each of which takes the oldest. Thread-safe. */
+/** Reads that wait for threads of their own, each of which takes the oldest of the small
+ * ones, and now and then one that is part of a large scan. Thread-safe. */
 final class ReadQueue {
   private static final int MAX_WAITING_PER_LOOP = 256;
 
@@ -19,6 +20,8 @@ final class ReadQueue {
   /** A step may seem long only because it waited for the CPU or the disk. */
   private static final long MAX_REST_NANOS = Duration.ofMillis(50).toNanos();
 
+  private static final int MAX_SMALL_IN_A_ROW = 4;
+
   private static final Duration LOOK_AGAIN = Duration.ofMillis(1);
 
   private final Clock clock;
@@ -26,9 +29,9 @@ final class ReadQueue {
   private final IntSupplier busyLanes;
   private final int capacity;
   private final Deque<Loop> idle;
-  private final Deque<Job> waiting = new ArrayDeque<>();
-
-  private record Job(Runnable read, boolean thenRest) {}
+  private final Deque<Runnable> small = new ArrayDeque<>();
+  private final Deque<Runnable> large = new ArrayDeque<>();
+  private int smallInARow;
 
   /**
    * For each lane that is at work, one of the loops rests between reads, but never the last of
@@ -45,13 +48,13 @@ final class ReadQueue {
   /**
    * Returns false if the queue is full.
    *
-   * @param thenRest whether the thread should leave its CPU to ingest for a while afterwards
+   * @param isLarge whether it is part of a large scan
    */
-  synchronized boolean offer(Runnable read, boolean thenRest) {
-    if (waiting.size() >= capacity) {
+  synchronized boolean offer(Runnable read, boolean isLarge) {
+    if (small.size() + large.size() >= capacity) {
       return false;
     }
-    waiting.add(new Job(read, thenRest));
+    (isLarge ? large : small).add(read);
     Loop loop = idle.pollLast();
     if (loop != null) {
       loop.execute(() -> drain(loop));
@@ -60,15 +63,11 @@ final class ReadQueue {
   }
 
   private void drain(Loop loop) {
-    for (Job job = takeOrIdle(loop); job != null; job = takeOrIdle(loop)) {
+    for (Runnable job = takeOrIdle(loop); job != null; job = takeOrIdle(loop)) {
       long startNanos = clock.nanos();
-      job.read.run();
+      job.run();
       long endNanos = clock.nanos();
       long restNanos = Math.min(MAX_REST_NANOS, REST_FACTOR * (endNanos - startNanos));
-      if (job.thenRest) {
-        loop.schedule(Duration.ofNanos(restNanos), () -> drain(loop));
-        return;
-      }
       if (standsAside(loop, endNanos + restNanos)) {
         return;
       }
@@ -92,8 +91,10 @@ final class ReadQueue {
     return rests;
   }
 
-  private synchronized @Nullable Job takeOrIdle(Loop loop) {
-    Job job = waiting.poll();
+  private synchronized @Nullable Runnable takeOrIdle(Loop loop) {
+    boolean takesSmall = large.isEmpty() || (!small.isEmpty() && smallInARow < MAX_SMALL_IN_A_ROW);
+    smallInARow = takesSmall && !large.isEmpty() ? smallInARow + 1 : 0;
+    Runnable job = (takesSmall ? small : large).poll();
     if (job == null) {
       idle.add(loop);
     }

@@ -111,7 +111,7 @@ final class ReadServer {
 
   private void enqueue(ReadQueue queue, NodeId gateway, ShardRequest.Read read) {
     Runnable job = () -> respond(gateway, answer(read, UnaryOperator.identity(), false));
-    if (queue.offer(job, read.bulk() && read.behind())) {
+    if (queue.offer(job, read.large())) {
       return;
     }
     // A scan may have come a long way, so it tries another copy, or this one later.
@@ -143,7 +143,9 @@ final class ReadServer {
     try {
       ShardReader reader = worker.snapshot(shard, stamp);
       if (reader != null) {
-        return new Outcome.Done(requests.read(request, manner.apply(reader)));
+        IntFunction<@Nullable ShardReader> others =
+            other -> worker.snapshot(other, stamp) instanceof ShardReader copy ? manner.apply(copy) : null;
+        return new Outcome.Done(requests.read(request, manner.apply(reader), others));
       }
     } catch (SqlException e) {
       return Outcome.Failed.of(e);

@@ -1,5 +1,6 @@
 package io.tidemark.worker;
 
+import io.tidemark.storage.TableDirectory;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -132,6 +133,12 @@ public final class Worker {
   public @Nullable ShardReader snapshotInMemory(int shard, Stamp stamp) {
     ShardReader reader = snapshot(shard, stamp);
     return reader == null ? null : reader.inMemory();
+  }
+
+  /** Returns the directory of the store that is open now, if one is. Safe from any thread. */
+  public @Nullable TableDirectory directory() {
+    Store open = keeper.store();
+    return open == null ? null : open.directory();
   }
 
   @Nullable ShardReader snapshot(int shard, Stamp stamp) {

@@ -2,39 +2,30 @@ package io.tidemark.dataflow.exchange;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.types.BytesVector;
+import io.tidemark.dataflow.graph.Placement;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.codec.Field;
 import io.tidemark.types.codec.Hashing;
 import io.tidemark.types.codec.KeyCodec;
+import io.tidemark.types.BytesVector;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the shards of keys, by the hash of their first columns. It belongs to one thread. */
-public final class Partitioner {
-  private final int shardCount;
-  private final int stride;
-  private final @Nullable KeyCodec prefix;
-
-  private int[] shards = {};
-
-  private Partitioner(int shardCount, int stride, @Nullable KeyCodec prefix) {
-    this.shardCount = shardCount;
-    this.stride = stride;
-    this.prefix = prefix;
-  }
-
+public abstract sealed class Partitioner {
   public static Partitioner byWholeKey(int shardCount) {
-    return new Partitioner(shardCount, 1, null);
+    return new Hashed(shardCount, 1, null);
   }
 
   /** Places whole keys in only a few of the shards, evenly spaced. */
   public static Partitioner overFew(int few, int shardCount) {
-    return new Partitioner(few, shardCount / few, null);
+    return new Hashed(few, shardCount / few, null);
   }
 
   /** Places keys by their leading columns, which have these types. */
   public static Partitioner byPrefix(List<SqlType> types, int shardCount) {
-    return new Partitioner(shardCount, 1, KeyCodec.of(types));
+    return new Hashed(shardCount, 1, KeyCodec.of(types));
   }
 
   /** Places keys of these types by their first {@code length} columns. */
@@ -44,20 +35,95 @@ public final class Partitioner {
         : byPrefix(keyTypes.subList(0, length), shardCount);
   }
 
+  /** Places keys that start with these columns in their bands. */
+  public static Partitioner inBands(Placement.Banded band, List<Field> key, int shardCount) {
+    int width = Placement.Banded.width(shardCount);
+    // Groups are placed by their whole key, and an index by its first column or its whole row.
+    Partitioner places =
+        band.shardKeyLength() == 1
+            ? byPrefix(List.of(key.getFirst().type()), width)
+            : byWholeKey(width);
+    return new InBand(toBandStart(band, key, shardCount), places, shardCount);
+  }
+
+  /** Gives keys, or their prefixes, the first shard of their band. A band may wrap around. */
+  public static Partitioner toBandStart(Placement.Banded band, List<Field> key, int shardCount) {
+    if (band.bandKeyLength() == 0) {
+      // Indexes with neighbouring ids get neighbouring bands.
+      return new Fixed((int) ((long) band.seed() * Placement.Banded.width(shardCount) % shardCount));
+    }
+    return byPrefix(key.stream().limit(band.bandKeyLength()).map(Field::type).toList(), shardCount);
+  }
+
   /** Returns each key's shard, valid until the next call. The empty key's is the singleton. */
-  public int[] shardsOf(BytesVector keys) {
-    shards = Scratch.atLeast(shards, keys.size);
-    int[] lengths = keys.lengths;
-    if (prefix != null) {
-      prefix.measure(keys, shards);
-      lengths = shards;
+  public abstract int[] shardsOf(BytesVector keys);
+
+  private static final class Hashed extends Partitioner {
+    private final int shardCount;
+    private final int stride;
+    private final @Nullable KeyCodec prefix;
+    private int[] shards = {};
+
+    Hashed(int shardCount, int stride, @Nullable KeyCodec prefix) {
+      this.shardCount = shardCount;
+      this.stride = stride;
+      this.prefix = prefix;
     }
-    for (int row = 0; row < keys.size; row++) {
-      long hash = Hashing.hash(keys.data, keys.starts[row], lengths[row]);
-      // The high bits, because hash tables within a shard go by the low ones.
-      int shard = (int) (((hash >>> Integer.SIZE) * shardCount) >>> Integer.SIZE);
-      shards[row] = lengths[row] == 0 ? Dataflow.SINGLETON_SHARD : shard * stride;
+
+    @Override
+    public int[] shardsOf(BytesVector keys) {
+      shards = Scratch.atLeast(shards, keys.size);
+      int[] lengths = keys.lengths;
+      if (prefix != null) {
+        prefix.measure(keys, shards);
+        lengths = shards;
+      }
+      for (int row = 0; row < keys.size; row++) {
+        long hash = Hashing.hash(keys.data, keys.starts[row], lengths[row]);
+        // The high bits, because hash tables within a shard go by the low ones.
+        int shard = (int) (((hash >>> Integer.SIZE) * shardCount) >>> Integer.SIZE);
+        shards[row] = lengths[row] == 0 ? Dataflow.SINGLETON_SHARD : shard * stride;
+      }
+      return shards;
     }
-    return shards;
+  }
+
+  private static final class Fixed extends Partitioner {
+    private final int shard;
+    private int[] shards = {};
+
+    Fixed(int shard) {
+      this.shard = shard;
+    }
+
+    @Override
+    public int[] shardsOf(BytesVector keys) {
+      shards = Scratch.atLeast(shards, keys.size);
+      Arrays.fill(shards, 0, keys.size, shard);
+      return shards;
+    }
+  }
+
+  private static final class InBand extends Partitioner {
+    private final Partitioner starts;
+    private final Partitioner places;
+    private final int shardCount;
+
+    InBand(Partitioner starts, Partitioner places, int shardCount) {
+      this.starts = starts;
+      this.places = places;
+      this.shardCount = shardCount;
+    }
+
+    @Override
+    public int[] shardsOf(BytesVector keys) {
+      int[] first = starts.shardsOf(keys);
+      int[] shards = places.shardsOf(keys);
+      for (int row = 0; row < keys.size; row++) {
+        int shard = first[row] + shards[row];
+        shards[row] = shard < shardCount ? shard : shard - shardCount;
+      }
+      return shards;
+    }
   }
 }

@@ -19,6 +19,21 @@ public sealed interface Placement {
   /** An input that is spread by its whole rows over only this many shards. */
   record Funnelled(int shards) implements Placement {}
 
+  /**
+   * An input whose keys lie in a band of neighbouring shards. A read of all keys that share a band
+   * asks only those shards, however many there are in all, and they share the work for those keys.
+   *
+   * @param bandKeyLength how many of the key's columns pick the band
+   * @param shardKeyLength how many pick the shard in it, which for whole rows is more than there are
+   * @param seed picks the band if no columns do
+   */
+  record Banded(int bandKeyLength, int shardKeyLength, int seed) implements Placement {
+    /** Returns how many shards a band has. This is part of the stored format. */
+    public static int width(int shardCount) {
+      return Math.min(16, shardCount);
+    }
+  }
+
   static Placement singleton() {
     return new ByColumns(List.of());
   }

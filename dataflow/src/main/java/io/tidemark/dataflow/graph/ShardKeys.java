@@ -1,36 +1,78 @@
 package io.tidemark.dataflow.graph;
 
-import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SortKey;
 import io.tidemark.plan.ViewOptions;
 import io.tidemark.types.SqlType;
 import java.util.List;
 
 /**
- * Chooses how many of a stored aggregate's key columns pick the shard. Few keep together the groups
- * that one look-up wants, but spread evenly only if they have many values. There are no statistics,
- * so that is expected only of a bigint or a uuid that is copied from the input.
+ * Chooses the shards of stored groups and of indexes. Few shards keep together the rows that one
+ * read wants, and many spread the work. There are no statistics, so the choice must suit a column
+ * with three values as well as one with millions: hence {@linkplain Placement.Banded bands}.
  */
 final class ShardKeys {
   private ShardKeys() {}
 
-  static List<Integer> of(Relation.View view, List<Edge> rows, List<Integer> keys) {
+  /** Places the groups of an aggregate that is its view's table. */
+  static Placement ofGroups(Relation.View view, List<Edge> rows, List<Integer> keys) {
     String wanted = view.options().get(ViewOptions.SHARD_BY);
-    for (int length = 1;
-        length < keys.size() && !ViewOptions.ALL_COLUMNS.equals(wanted);
-        length++) {
-      List<Integer> prefix = keys.subList(0, length);
-      if (wanted != null
-          || new Input(rows, new Placement.ByColumns(prefix)).isInPlace()
-          || rows.stream().allMatch(edge -> isIdentifier(edge.pipeline(), prefix.getLast()))) {
-        return List.copyOf(prefix);
-      }
+    if (keys.size() < 2 || ViewOptions.ALL_COLUMNS.equals(wanted)) {
+      return new Placement.ByColumns(keys);
     }
-    return keys;
+    Placement byFirst = new Placement.ByColumns(keys.subList(0, 1));
+    if (wanted != null || new Input(rows, byFirst).isInPlace()) {
+      return byFirst;
+    }
+    if (view.layoutVersion() == 0) {
+      return upToIdentifier(rows, keys);
+    }
+    // Only the present period gets events, so periods would spread no work.
+    return keys.stream().skip(1).allMatch(key -> rows.stream().allMatch(row -> isPeriod(row, key)))
+        ? byFirst
+        : new Placement.Banded(1, keys.size(), 0);
   }
 
-  private static boolean isIdentifier(Pipeline rows, int column) {
-    SqlType.Kind kind = rows.types().get(column).kind();
-    return rows.originOf(column) >= 0 && (kind == SqlType.Kind.BIGINT || kind == SqlType.Kind.UUID);
+  /**
+   * Places an index in one band, so that a range of it is found in a few shards. An ascending first
+   * column picks the shard there, so that a look-up reads one.
+   */
+  static Placement ofIndex(Relation.View index, Edge rows) {
+    if (rows.satisfies(Placement.singleton())) {
+      return Placement.singleton();
+    }
+    SortKey first = index.indexKey().getFirst();
+    boolean ascending = !first.descending() && !first.nullsFirst();
+    if (index.layoutVersion() == 0) {
+      return ascending ? new Placement.ByColumns(List.of(first.column())) : new Placement.Unmoved();
+    }
+    return new Placement.Banded(0, ascending ? 1 : Integer.MAX_VALUE, index.id().value());
+  }
+
+  /** The first layout took a bigint or a uuid that is copied from the input to have many values. */
+  private static Placement upToIdentifier(List<Edge> rows, List<Integer> keys) {
+    for (int length = 1; length < keys.size(); length++) {
+      Placement prefix = new Placement.ByColumns(List.copyOf(keys.subList(0, length)));
+      int last = keys.get(length - 1);
+      if (new Input(rows, prefix).isInPlace()
+          || rows.stream().allMatch(edge -> isIdentifier(edge, last))) {
+        return prefix;
+      }
+    }
+    return new Placement.ByColumns(keys);
+  }
+
+  private static boolean isIdentifier(Edge rows, int column) {
+    SqlType.Kind kind = rows.pipeline().types().get(column).kind();
+    return rows.pipeline().originOf(column) >= 0
+        && (kind == SqlType.Kind.BIGINT || kind == SqlType.Kind.UUID);
+  }
+
+  private static boolean isPeriod(Edge rows, int column) {
+    return switch (rows.pipeline().outputs().get(column)) {
+      case Expr.Call call when List.of("date_trunc", "date_bin").contains(call.function()) -> true;
+      case Expr other -> other.type().kind() == SqlType.Kind.DATE;
+    };
   }
 }

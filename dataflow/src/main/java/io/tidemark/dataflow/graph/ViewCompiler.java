@@ -66,7 +66,7 @@ final class ViewCompiler {
   private ViewGraph build() {
     List<Edge> rows = edges(view.plan());
     if (view.isIndex()) {
-      return stored(new Input(rows, indexPlacement(rows.getFirst()), view.indexKey()));
+      return stored(new Input(rows, ShardKeys.ofIndex(view, rows.getFirst()), view.indexKey()));
     }
     // The errors of an aggregate that is its own table arise in reads, too late to be skipped.
     if (!SkippedRows.areKept(view)
@@ -91,9 +91,10 @@ final class ViewCompiler {
   private ViewGraph storedIn(Node.Grouping grouping, Pipeline output) {
     List<Integer> keys = grouping.spec().keys();
     List<Edge> rows = grouping.input().edges();
+    Placement placement = ShardKeys.ofGroups(view, rows, keys);
     Node.Grouping stored =
         new Node.Grouping(
-            gathered(rows, ShardKeys.of(view, rows, keys)),
+            placement instanceof Placement.ByColumns(List<Integer> columns) ? gathered(rows, columns) : new Input(rows, placement),
             grouping.spec(),
             new TableId(view.id(), ViewGraph.STORED_PART, keys.size() > 1),
             grouping.firstSidePart());
@@ -137,20 +138,6 @@ final class ViewCompiler {
             newTable(false)));
     return new ViewGraph(
         view, List.copyOf(nodes), Pipeline.identity(input.types()), input.traits());
-  }
-
-  /**
-   * An index's first column picks the shard, so that a look-up reads one. A descending one is for
-   * ranges and orders, which read all shards anyway, so those rows need not move.
-   */
-  private Placement indexPlacement(Edge rows) {
-    if (rows.satisfies(Placement.singleton())) {
-      return Placement.singleton();
-    }
-    SortKey first = view.indexKey().getFirst();
-    return first.descending() || first.nullsFirst()
-        ? new Placement.Unmoved()
-        : new Placement.ByColumns(List.of(first.column()));
   }
 
   private ViewGraph stored(Input input) {
@@ -260,6 +247,9 @@ final class ViewCompiler {
 
   private static Traits traitsOf(Node.Grouping node) {
     List<Integer> keys = IntStream.range(0, node.spec().keys().size()).boxed().toList();
+    if (node.input().placement() instanceof Placement.Banded) {
+      return new Traits(new Placement.Scattered(), keys, true);
+    }
     int shardKeyLength = node.input().placement().shardColumns().size();
     return new Traits(new Placement.ByColumns(keys.subList(0, shardKeyLength)), keys, true);
   }

@@ -2,6 +2,8 @@ package io.tidemark.dataflow.lane;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.types.codec.Field;
+import io.tidemark.plan.SortKey;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.exchange.BlockReader;
 import io.tidemark.dataflow.exchange.Destination;
@@ -210,6 +212,13 @@ final class Wiring {
   }
 
   private Partitioner partitioner(Node node, Input input) {
+    if (input.placement() instanceof Placement.Banded band) {
+      List<Field> key =
+          node instanceof Node.Grouping grouping
+              ? Field.all(grouping.spec().keyTypes())
+              : SortKey.fields(input.key(), input.types());
+      return Partitioner.inBands(band, key, shardCount);
+    }
     if (node instanceof Node.Grouping grouping) {
       int length = input.placement().shardColumns().size();
       return Partitioner.of(grouping.spec().keyTypes(), length, shardCount);

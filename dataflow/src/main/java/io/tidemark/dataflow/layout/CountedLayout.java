@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.layout;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.graph.Placement;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
@@ -28,6 +29,11 @@ record CountedLayout(Relation relation, TableId table, Placement placement, List
   @Override
   public int shardKeyLength() {
     return placement.shardKeyLength();
+  }
+
+  @Override
+  public Placement.@Nullable Banded bands() {
+    return placement instanceof Placement.Banded bands ? bands : null;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.layout;
 
+import io.tidemark.dataflow.graph.Placement;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Relation;
@@ -31,7 +33,12 @@ record GroupedLayout(Relation relation, Node.Grouping grouping, Pipeline output)
 
   @Override
   public int shardKeyLength() {
-    return grouping.input().placement().shardColumns().size();
+    return grouping.input().placement().shardKeyLength();
+  }
+
+  @Override
+  public Placement.@Nullable Banded bands() {
+    return grouping.input().placement() instanceof Placement.Banded bands ? bands : null;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.layout;
 
+import io.tidemark.dataflow.graph.Placement;
 import io.tidemark.dataflow.exchange.Partitioner;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
@@ -15,19 +16,25 @@ final class PrefixEncoder implements KeyEncoder {
   private final KeyCodec codec;
   private final @Nullable Partitioner partitioner;
 
-  PrefixEncoder(List<Field> key, int shardKeyLength, int shardCount) {
+  PrefixEncoder(StoredLayout layout, List<Field> key, int shardCount) {
     codec = new KeyCodec(IntStream.range(0, key.size()).mapToObj(i -> key.get(i).at(i)).toList());
-    List<SqlType> types = codec.types();
-    partitioner =
-        shardKeyLength > types.size() ? null : Partitioner.of(types, shardKeyLength, shardCount);
+    Placement.Banded bands = layout.bands();
+    if (key.size() < layout.bandKeyLength()) {
+      partitioner = null;
+    } else if (bands == null) {
+      partitioner = Partitioner.of(codec.types(), layout.shardKeyLength(), shardCount);
+    } else if (key.size() < bands.shardKeyLength()) {
+      partitioner = Partitioner.toBandStart(bands, key, shardCount);
+    } else {
+      partitioner = Partitioner.inBands(bands, key, shardCount);
+    }
   }
 
   @Override
   public int[] encode(Vector[] columns, int rowCount, BytesVector keys) {
     keys.clear();
     codec.encode(columns, null, rowCount, keys);
-    return partitioner == null
-        ? IntStream.generate(() -> -1).limit(rowCount).toArray()
+    return partitioner == null ? new int[rowCount]
         : partitioner.shardsOf(keys);
   }
 }

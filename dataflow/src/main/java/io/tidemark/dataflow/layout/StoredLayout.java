@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.layout;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.graph.Input;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.graph.Placement;
@@ -95,12 +96,29 @@ public sealed interface StoredLayout
    */
   int shardKeyLength();
 
+  /** Returns the bands that the rows lie in, if they do. */
+  default Placement.@Nullable Banded bands() {
+    return null;
+  }
+
+  /** Returns how many of the {@link #keyColumns} pick the shard, or at least its band. */
+  default int bandKeyLength() {
+    Placement.Banded bands = bands();
+    return bands == null ? shardKeyLength() : bands.bandKeyLength();
+  }
+
+  /** Returns over how many neighbouring shards the rows lie that share this many key columns. */
+  default int spreadOf(int columnCount, int shardCount) {
+    if (columnCount >= shardKeyLength()) {
+      return 1;
+    }
+    return columnCount >= bandKeyLength() ? Placement.Banded.width(shardCount) : shardCount;
+  }
+
   /** Returns an encoder of the first {@code columnCount} key columns, for one thread. */
   default KeyEncoder newKeyEncoder(int columnCount, int shardCount) {
     return new PrefixEncoder(
-        SortKey.fields(keyOrder().subList(0, columnCount), relation().types()),
-        shardKeyLength(),
-        shardCount);
+        this, SortKey.fields(keyOrder().subList(0, columnCount), relation().types()), shardCount);
   }
 
   /** Returns a decoder for one thread. Columns that are not wanted may be empty vectors. */

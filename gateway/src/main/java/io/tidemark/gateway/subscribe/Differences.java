@@ -56,7 +56,7 @@ final class Differences {
     long earlier = from.epoch().epoch();
     if (planned == from.query().planned()
         && planned.linear()
-        && planned.query().scans()
+        && planned.query().mayScan()
         && !(rereads && kept != null)) {
       return add(query, epoch, new ChangedRows(epoch, earlier, false), 1, new Rows())
           .thenCompose(rows -> add(query, epoch, new ChangedRows(epoch, earlier, true), -1, rows));

@@ -72,7 +72,7 @@ final class Feed {
   }
 
   boolean scans() {
-    return position == null || position.query().planned().query().scans();
+    return position == null || position.query().planned().query().mayScan();
   }
 
   /**

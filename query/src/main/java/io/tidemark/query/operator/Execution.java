@@ -1,5 +1,6 @@
 package io.tidemark.query.operator;
 
+import io.tidemark.query.ShardAccess;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Expr;
@@ -40,6 +41,7 @@ public final class Execution {
   private final LongVector epoch = new LongVector();
   private @Nullable QueryContext context;
   private @Nullable Batch outerRows;
+  private ShardAccess.@Nullable Scan scan;
   private Vector[] inputs = new Vector[0];
   private long run;
   private long work;
@@ -101,6 +103,10 @@ public final class Execution {
   /** Ends the run, and returns whether the tree is small enough to keep for another. */
   public boolean end() {
     endings.forEach(Runnable::run);
+    if (scan != null) {
+      scan.close();
+      scan = null;
+    }
     context = null;
     outerRows = null;
     usedBytes = 0;
@@ -113,6 +119,17 @@ public final class Execution {
     memory.resize(grantedBytes, 0);
     grantedBytes = 0;
     return false;
+  }
+
+  /** Returns this run's way to make bulk reads. */
+  public ShardAccess.Scan scan() {
+    scan = scan == null ? context().shards().startScan() : scan;
+    return scan;
+  }
+
+  /** Returns the same if this run has made any, and otherwise null. */
+  public ShardAccess.@Nullable Scan startedScan() {
+    return scan;
   }
 
   public QueryContext context() {

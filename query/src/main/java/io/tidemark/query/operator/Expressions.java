@@ -26,6 +26,11 @@ public final class Expressions {
     return leaves(expressions, Expr.Parameter.class).distinct().toList();
   }
 
+  /** Returns whether any of the expressions depends on the epoch's number or time. */
+  public static boolean useEpoch(Stream<Expr> expressions) {
+    return leaves(expressions, Expr.Call.class).anyMatch(call -> List.of("now", "current_epoch").contains(call.function()));
+  }
+
   public static boolean isConstant(Expr expr) {
     return leaves(Stream.of(expr), Expr.ColumnRef.class).findAny().isEmpty();
   }

@@ -1,5 +1,6 @@
 package io.tidemark.query.planning;
 
+import io.tidemark.query.read.MergedRead;
 import static io.tidemark.query.planning.KeySpans.storedColumn;
 
 import io.tidemark.dataflow.layout.StoredLayout;
@@ -83,23 +84,34 @@ record KeyAccess(
       parts.add(part.get());
     }
     boolean prefix = layout.table().ordered() && !parts.isEmpty();
-    if (!(isWhole(layout, parts) || prefix) || parts.size() < layout.shardKeyLength()) {
+    if (!(isWhole(layout, parts) || prefix) || parts.size() < layout.bandKeyLength()) {
       return Optional.empty();
     }
     boolean oneKey =
         parts.stream()
-            .allMatch(
-                part -> part instanceof KeyPart.Constants(List<Expr> values) && values.size() == 1);
+            .allMatch(part -> part instanceof KeyPart.Null ||
+                (part instanceof KeyPart.Constants(List<Expr> values) && values.size() == 1));
     KeySpan span = KeySpans.of(chain, parts.size(), oneKey ? sort : null);
     return Optional.of(new KeyAccess(chain, parts, span, used, remaining));
   }
 
   RowSource.Factory plan(BitSet needed, Trace trace) {
-    trace.lookUp(chain, parts.size(), span, !remaining.isEmpty());
+    trace.lookUp(chain, parts, isWhole(chain.layout(), parts), span, !remaining.isEmpty());
+    return read(needed);
+  }
+
+  /** Plans the read alone. */
+  RowSource.Factory read(BitSet needed) {
+    StoredLayout layout = chain.layout();
+    boolean merges = span.cut() != null && parts.size() < layout.shardKeyLength();
     return Steps.chain(
         chain.withStoredConditions(remaining),
         needed,
-        shape -> execution -> new Lookup(execution, chain.layout(), parts, span, remaining, shape));
+        shape ->
+            execution ->
+                merges
+                    ? new MergedRead(execution, layout, parts, span, remaining, shape)
+                    : new Lookup(execution, layout, parts, span, remaining, shape));
   }
 
   /** A whole key beats any prefix, a longer prefix a shorter, and then the span decides. */
@@ -146,6 +158,7 @@ record KeyAccess(
           storedColumn(arguments.get(0))
               .filter(_ -> Expressions.isConstant(arguments.get(1)))
               .map(column -> new Match(column, new KeyPart.Elements(arguments.get(1))));
+      case "is null" -> storedColumn(arguments.getFirst()).map(column -> new Match(column, new KeyPart.Null()));
       case "or" -> matchAlternatives(condition);
       default -> Optional.empty();
     };

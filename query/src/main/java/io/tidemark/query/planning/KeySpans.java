@@ -1,5 +1,7 @@
 package io.tidemark.query.planning;
 
+import java.util.ArrayList;
+import java.util.stream.IntStream;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.SortKey;
@@ -22,7 +24,19 @@ final class KeySpans {
       return KeySpan.ALL;
     }
     return new KeySpan(
-        bounds(chain, fixed), sort != null && follows(chain, fixed, sort) ? sort : null);
+        List.of(), bounds(chain, fixed), sort != null && follows(chain, fixed, sort) ? sort : null);
+  }
+
+  /** Returns the span that the first bounded key column gives, whatever those before it are. */
+  static KeySpan skipping(Chain chain) {
+    List<Field> key = SortKey.fields(chain.layout().keyOrder(), chain.scan().types());
+    for (int position = 0; position < key.size() && chain.layout().table().ordered(); position++) {
+      KeySpan.Bounds bounds = bounds(chain, position);
+      if (bounds != null) {
+        return new KeySpan(IntStream.range(0, position).mapToObj(i -> key.get(i).at(i)).toList(), bounds, null);
+      }
+    }
+    return KeySpan.ALL;
   }
 
   /** Rates a span, from 0 for one that spares nothing to less than 8. */
@@ -49,15 +63,19 @@ final class KeySpans {
       return null;
     }
     Field column = key.get(position);
-    KeySpan.Bound least = bound(chain, column, ">", "<");
-    KeySpan.Bound greatest = bound(chain, column, "<", ">");
+    KeySpan.Bound least = bound(chain.storedConditions(), column, ">", "<");
+    KeySpan.Bound greatest = bound(chain.storedConditions(), column, "<", ">");
     return least == null && greatest == null ? null : new KeySpan.Bounds(column, least, greatest);
   }
 
   /** Finds {@code column operator value} or {@code value mirrored column}, with or without "=". */
   private static KeySpan.@Nullable Bound bound(
-      Chain chain, Field column, String operator, String mirrored) {
-    for (Expr condition : chain.storedConditions()) {
+      List<Expr> conditions, Field column, String operator, String mirrored) {
+    for (Expr condition : conditions) {
+      KeySpan.Bound common = commonBound(condition.operands("or").toList(), column, operator, mirrored);
+      if (common != null) {
+        return common;
+      }
       if (condition instanceof Expr.Call(String function, List<Expr> operands, SqlType _)
           && operands.size() == 2) {
         for (int side = 0; side < 2; side++) {
@@ -66,12 +84,29 @@ final class KeySpans {
           if (List.of(strict, strict + "=", "=").contains(function)
               && storedColumn(operands.get(side)).equals(Optional.of(column.column()))
               && Expressions.isConstant(value)) {
-            return new KeySpan.Bound(value, !function.equals(strict));
+            return new KeySpan.Bound(List.of(value), !function.equals(strict));
           }
         }
       }
     }
     return null;
+  }
+
+  /** Finds the bound in {@code a < $1 OR (a = $1 AND b > $2)}, which asks for the next page. */
+  private static KeySpan.@Nullable Bound commonBound(
+      List<Expr> alternatives, Field column, String operator, String mirrored) {
+    if (alternatives.size() < 2) {
+      return null;
+    }
+    List<Expr> values = new ArrayList<>();
+    for (Expr alternative : alternatives) {
+      KeySpan.Bound bound = bound(alternative.operands("and").toList(), column, operator, mirrored);
+      if (bound == null) {
+        return null;
+      }
+      values.addAll(bound.values());
+    }
+    return new KeySpan.Bound(values.stream().distinct().toList(), true);
   }
 
   /** Returns whether rows in the order of their keys are in the order that a sort wants. */

@@ -1,5 +1,6 @@
 package io.tidemark.query.planning;
 
+import io.tidemark.query.ShardAccess;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
@@ -31,8 +32,17 @@ public final class PlannedQuery implements PreparedQuery {
   private final Set<RelationId> indexes;
   private final Supplier<PlannedQuery> replanner;
   private @Nullable PlannedQuery withoutIndexes;
-  private final boolean scans;
+  private final boolean mayScan;
+  private final @Nullable Sharing sharing;
+  private volatile Extent lastRun;
   private final Spares<Tree> trees;
+
+  /** How much a run has read. */
+  private enum Extent {
+    FEW_ROWS,
+    SCAN,
+    LARGE_SCAN
+  }
 
   private record Tree(Execution execution, RowSource root) {}
 
@@ -41,7 +51,9 @@ public final class PlannedQuery implements PreparedQuery {
     Planner planner = new Planner(catalog, trace);
     Shape shape = Shape.whole(plan.types());
     RowSource.Factory root = Steps.unweighted(planner.plan(plan, shape.needed()), shape);
-    scans = trace.scans();
+    mayScan = trace.scans();
+    lastRun = mayScan ? Extent.SCAN : Extent.FEW_ROWS;
+    sharing = trace.isWorthSharing() ? new Sharing(plan, trace.layouts(), mayScan) : null;
     reads = List.copyOf(Rels.scanned(plan));
     Lineage.all(plan, catalog).forEach(id -> lineage.put(id, catalog.get(id).name()));
     indexes = trace.indexes();
@@ -63,8 +75,18 @@ public final class PlannedQuery implements PreparedQuery {
   }
 
   @Override
+  public boolean mayScan() {
+    return mayScan;
+  }
+
+  @Override
+  public boolean scansMuch() {
+    return lastRun == Extent.LARGE_SCAN;
+  }
+
+  @Override
   public boolean scans() {
-    return scans;
+    return lastRun != Extent.FEW_ROWS;
   }
 
   @Override
@@ -83,6 +105,23 @@ public final class PlannedQuery implements PreparedQuery {
         return withoutIndexes().open(context);
       }
     }
+    if (sharing == null) {
+      return run(context);
+    }
+    Cursor cursor = sharing.open(context, this::run);
+    if (cursor.shared() != null) {
+      remember(Extent.FEW_ROWS);
+    }
+    return cursor;
+  }
+
+  private void remember(Extent extent) {
+    if (lastRun != extent) {
+      lastRun = extent;
+    }
+  }
+
+  private Cursor run(QueryContext context) {
     Tree tree = trees.take();
     tree.execution().begin(context);
     tree.root().open();
@@ -125,7 +164,12 @@ public final class PlannedQuery implements PreparedQuery {
 
     @Override
     public void close() {
-      if (tree != null && tree.execution().end() && intact) {
+      if (tree == null) {
+        return;
+      }
+      ShardAccess.Scan scan = tree.execution().startedScan();
+      remember(scan == null ? Extent.FEW_ROWS : scan.isLarge() ? Extent.LARGE_SCAN : Extent.SCAN);
+      if (tree.execution().end() && intact) {
         trees.giveBack(tree);
       }
       tree = null;

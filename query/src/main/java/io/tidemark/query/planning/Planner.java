@@ -1,5 +1,7 @@
 package io.tidemark.query.planning;
 
+import io.tidemark.query.read.AdaptiveScan;
+import java.util.function.UnaryOperator;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
@@ -39,7 +41,10 @@ final class Planner {
     if (chain.isPresent()) {
       return KeyAccess.find(chain.get())
           .map(access -> access.plan(needed, trace))
-          .orElseGet(() -> scan(ScanAccess.best(chain.get(), null), rel, needed));
+          .orElseGet(() -> {
+            ScanAccess access = ScanAccess.best(chain.get(), null);
+            return adaptive(access, needed, rows -> rows, scan(access, rel, needed));
+          });
     }
     return switch (rel) {
       case Rel.Scan scan -> unstored(catalog.get(scan.relation()));
@@ -73,20 +78,49 @@ final class Planner {
     if (lookUp != null) {
       Rel.Unary rest =
           sort != null && lookUp.span().cut() != null
-              ? new Rel.Sort(sort.input(), List.of(), sort.offset(), sort.limit())
+              ? withoutOrder(sort)
               : rel;
       return trace.operator(label(rest), () -> Steps.over(rest, needed, lookUp.plan(read, trace)));
     }
     ScanAccess access = ScanAccess.best(chain, sort);
+    if (sort != null && access.span().cut() != null) {
+      Rel.Unary limit = withoutOrder(sort);
+      return trace.operator(label(limit), () -> Steps.over(limit, needed, inKeyOrder(access, read)));
+    }
+    UnaryOperator<RowSource.Factory> whole = rows -> Steps.over(rel, needed, rows);
     if (rel instanceof Rel.Aggregate aggregate) {
       return trace.operator(
           label(rel) + ", first in each shard",
-          () -> Steps.group(aggregate, Grouper.Role.FINAL, scan(access, aggregate, new BitSet())));
+          () -> adaptive(access, read, whole, Steps.group(aggregate, Grouper.Role.FINAL, scan(access, aggregate, new BitSet()))));
     }
-    Rel thinned = access.span().cut() == null ? thinned(rel) : null;
+    Rel thinned = thinned(rel);
     return trace.operator(
         label(rel) + (thinned == null ? "" : ", first in each shard"),
-        () -> Steps.over(rel, needed, scan(access, thinned == null ? rel.input() : thinned, read)));
+        () -> adaptive(access, read, whole, whole.apply(scan(access, thinned == null ? rel.input() : thinned, read))));
+  }
+
+  private static Rel.Sort withoutOrder(Rel.Sort sort) {
+    return new Rel.Sort(sort.input(), List.of(), sort.offset(), sort.limit());
+  }
+
+  private RowSource.Factory inKeyOrder(ScanAccess access, BitSet needed) {
+    Chain chain = access.chain();
+    trace.scan(chain, access.span());
+    return new KeyAccess(chain, List.of(), access.span(), List.of(), chain.storedConditions()).read(needed);
+  }
+
+  /** Plans a scan that runs the chain and what is above it here, if it finds few rows. */
+  private static RowSource.Factory adaptive(
+      ScanAccess access, BitSet read, UnaryOperator<RowSource.Factory> above, RowSource.Factory atShards) {
+    Chain chain = access.chain();
+    AdaptiveScan.Plan plan =
+        new AdaptiveScan.Plan(
+            chain.layout(),
+            access.span(),
+            chain.storedConditions(),
+            source -> above.apply(Steps.chain(chain.top(), read, source)),
+            atShards);
+    return execution -> new AdaptiveScan(execution, plan);
   }
 
   private static String label(Rel.Unary rel) {
@@ -124,12 +158,12 @@ final class Planner {
             pushed,
             needed.stream().boxed().toList(),
             Expressions.parameters(Rels.expressions(pushed).stream()));
-    return ShardScan.of(fragment, chain.layout().isSingleton(), access.span());
+    return ShardScan.of(fragment, chain.layout(), access.span());
   }
 
   private RowSource.Factory unstored(Relation relation) {
     if (relation instanceof Relation.Virtual table) {
-      trace.note("Read " + table.name());
+      trace.systemTable(table);
       return execution -> new VirtualRows(execution, table);
     }
     throw SqlException.unsupported(

@@ -8,12 +8,13 @@ import org.jspecify.annotations.Nullable;
 record ScanAccess(Chain chain, KeySpan span) {
   /** Chooses between the relation and its indexes. The sort is the one right above the chain. */
   static ScanAccess best(Chain chain, Rel.@Nullable Sort sort) {
-    // Shards' rows come mixed, so their order helps only with stopping early.
+    // Merging shards' rows pays only if it stops early.
     Rel.Sort limited = sort == null || sort.limit() == null ? null : sort;
-    return chain
+    ScanAccess chosen = chain
         .variants()
         .map(variant -> new ScanAccess(variant, KeySpans.of(variant, 0, limited)))
         .reduce((best, next) -> KeySpans.merit(next.span) > KeySpans.merit(best.span) ? next : best)
         .orElseThrow();
+    return KeySpans.merit(chosen.span) > 0 ? chosen : new ScanAccess(chain, KeySpans.skipping(chain));
   }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.query.planning;
 
+import io.tidemark.plan.Relation;
+import io.tidemark.query.read.KeyPart;
+import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.read.KeySpan;
 import io.tidemark.types.RelationId;
@@ -13,6 +16,9 @@ import java.util.function.Supplier;
 final class Trace {
   private final List<String> lines = new ArrayList<>();
   private final SortedSet<RelationId> indexes = new TreeSet<>();
+  private final List<StoredLayout> layouts = new ArrayList<>();
+  private boolean readsSystemTable;
+  private boolean readsPrefix;
   private int depth;
   private boolean scans;
 
@@ -29,9 +35,10 @@ final class Trace {
     lines.add("  ".repeat(depth) + label);
   }
 
-  void lookUp(Chain chain, int keyColumns, KeySpan span, boolean filtered) {
+  void lookUp(Chain chain, List<KeyPart> parts, boolean whole, KeySpan span, boolean filtered) {
+    readsPrefix |= !whole || parts.isEmpty();
     List<String> key =
-        chain.layout().keyColumns().stream().limit(keyColumns).map(chain::columnName).toList();
+        chain.layout().keyColumns().stream().limit(parts.size()).map(chain::columnName).toList();
     String by = key.isEmpty() ? "" : " by " + String.join(", ", key);
     read("Look up %s%s".formatted(nameOf(chain), by), chain, span, filtered);
   }
@@ -40,10 +47,25 @@ final class Trace {
     scans = true;
     read(
         "Scan %s in %s"
-            .formatted(nameOf(chain), chain.layout().isSingleton() ? "one shard" : "all shards"),
+            .formatted(nameOf(chain), shardsOf(chain.layout())),
         chain,
         span,
         !chain.storedConditions().isEmpty());
+  }
+
+  void systemTable(Relation.Virtual table) {
+    readsSystemTable = true;
+    note("Read " + table.name());
+  }
+
+  /** Returns the layouts of all that is read from shards. */
+  List<StoredLayout> layouts() {
+    return layouts;
+  }
+
+  /** Returns whether a result depends on stored rows alone, and costs more than finding it again. */
+  boolean isWorthSharing() {
+    return !readsSystemTable && (scans || readsPrefix);
   }
 
   List<String> lines() {
@@ -60,6 +82,7 @@ final class Trace {
   }
 
   private void read(String what, Chain chain, KeySpan span, boolean filtered) {
+    layouts.add(chain.layout());
     if (chain.readsIndex()) {
       indexes.add(chain.scan().relation());
     }
@@ -69,6 +92,13 @@ final class Trace {
             + (bounds == null ? "" : "; range of " + chain.columnName(bounds.column().column()))
             + (span.cut() == null ? "" : "; in key order")
             + (filtered ? "; filter" : ""));
+  }
+
+  private static String shardsOf(StoredLayout layout) {
+    if (layout.bandKeyLength() > 0) {
+      return "all shards";
+    }
+    return layout.isSingleton() ? "one shard" : "one band";
   }
 
   private static String nameOf(Chain chain) {

@@ -60,9 +60,21 @@ public final class ViewExplanation {
               columns.isEmpty() ? "sent to one shard" : "exchanged by key";
           case Placement.Scattered _, Placement.Unmoved _ -> "spread over all shards";
           case Placement.Everywhere _ -> "sent to all shards";
+          case Placement.Banded _ -> "exchanged by key";
           case Placement.Funnelled _ -> "spread over a few shards";
         };
     return route.task().node() instanceof Node.Grouping ? "combined and " + how : how;
+  }
+
+  private static String shardsOf(StoredLayout layout, List<String> key) {
+    int length = layout.bandKeyLength();
+    if (length > key.size()) {
+      return "in all shards";
+    }
+    String place = layout.bands() == null ? "shard" : "band";
+    return length == 0
+        ? "in one " + place
+        : "in the %s of %s".formatted(place, String.join(", ", key.subList(0, length)));
   }
 
   private static String storageOf(StoredLayout layout) {
@@ -70,14 +82,8 @@ public final class ViewExplanation {
         layout.keyColumns().stream()
             .map(column -> layout.relation().columns().get(column).name())
             .toList();
-    String shards =
-        layout.isSingleton()
-            ? "in one shard"
-            : layout.shardKeyLength() > key.size()
-                ? "in all shards"
-                : "in the shard of " + String.join(", ", key.subList(0, layout.shardKeyLength()));
     return "Stored "
-        + shards
+        + shardsOf(layout, key)
         + (key.isEmpty()
             ? ""
             : (layout.table().ordered() ? ", ordered by " : ", keyed by ")

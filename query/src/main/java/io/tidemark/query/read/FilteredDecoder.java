@@ -49,6 +49,11 @@ public final class FilteredDecoder implements RowDecoder {
     return rows;
   }
 
+  /** Returns whether the last call left out rows that hold an error. */
+  boolean droppedRows() {
+    return !reader.failures().isEmpty();
+  }
+
   private boolean drops(Expr condition, Vector[] row) {
     return PartialPipeline.areKnown(Expressions.columns(new BitSet(), Stream.of(condition)), row)
         && tests

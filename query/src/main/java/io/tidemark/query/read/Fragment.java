@@ -9,7 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * The part of a query that runs next to the data, on one page of a shard at a time: filters and
+ * The part of a query that runs next to the data, on one page at a time: filters and
  * projections of a scan, perhaps under an aggregate, a sort or a top-N whose result is partial.
  *
  * @param catalog just the scanned relation and those that it is made from
@@ -18,6 +18,11 @@ import java.util.List;
  */
 public record Fragment(
     Catalog catalog, Rel plan, List<Integer> columns, List<Expr.Parameter> parameters) {
+  /** Returns whether the query yields nothing until all pages have been read. */
+  boolean needsAllRows() {
+    return plan instanceof Rel.Aggregate || plan instanceof Rel.Sort || plan instanceof Rel.TopN;
+  }
+
   /** Returns the shape of the rows that are sent back. */
   public Shape shape() {
     if (plan instanceof Rel.Aggregate) {

@@ -1,5 +1,6 @@
 package io.tidemark.query.read;
 
+import java.util.BitSet;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.layout.KeyEncoder;
@@ -36,7 +37,9 @@ final class KeyList {
   private int size;
   private int position;
 
-  KeyList(Execution execution, StoredLayout layout, List<KeyPart> parts, List<SqlType> types) {
+  KeyList(Execution execution, StoredLayout layout, List<KeyPart> parts) {
+    List<SqlType> types =
+        layout.keyColumns().stream().limit(parts.size()).map(layout.relation().types()::get).toList();
     this.execution = execution;
     this.layout = layout;
     this.parts = new KeyValues[parts.size()];
@@ -45,7 +48,7 @@ final class KeyList {
     this.columns = new Vector[parts.size()];
   }
 
-  /** Works out the keys of this run. */
+  /** Works out the keys of this run, each of which is wanted from every shard that it may be in. */
   void evaluate() {
     int count = combine();
     size = 0;
@@ -54,18 +57,26 @@ final class KeyList {
       return;
     }
     int[] shards = encoder().encode(columns, count, keys);
-    sorted = Scratch.atLeast(sorted, count);
+    int spread = layout.spreadOf(parts.length, shardCount);
+    BitSet holders = spread == shardCount && spread > 1 ? execution.context().shards().shardsWith(layout.table()) : null;
+    sorted = Scratch.atLeast(sorted, count * spread);
     if (count > 1) {
       seen.clear();
     }
-    for (int row = 0; row < count; row++) {
-      if (!hasNull(row)
-          && (count == 1 || seen.intern(keys.data, keys.starts[row], keys.lengths[row]) == size)) {
-        sorted[size++] = (long) shards[row] << Integer.SIZE | row;
+    for (int row = 0, distinct = 0; row < count; row++) {
+      if (!matchesNothing(row)
+          && (count == 1 || seen.intern(keys.data, keys.starts[row], keys.lengths[row]) == distinct)) {
+        distinct++;
+        for (int i = 0; i < spread; i++) {
+          int shard = (shards[row] + i) % shardCount;
+          if (holders == null || holders.get(shard)) {
+            sorted[size++] = (long) shard << Integer.SIZE | row;
+          }
+        }
       }
     }
     Arrays.sort(sorted, 0, size);
-    execution.spend(count);
+    execution.spend(Math.max(count, size));
   }
 
   boolean hasMore() {
@@ -133,9 +144,9 @@ final class KeyList {
     return into;
   }
 
-  private boolean hasNull(int row) {
-    for (Vector column : columns) {
-      if (column.isNull(row)) {
+  private boolean matchesNothing(int row) {
+    for (int i = 0; i < parts.length; i++) {
+      if (columns[i].isNull(row) && !parts[i].wantsNull()) {
         return true;
       }
     }

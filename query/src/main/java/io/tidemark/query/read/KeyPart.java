@@ -8,6 +8,9 @@ public sealed interface KeyPart {
   /** Expressions that read no columns. */
   record Constants(List<Expr> values) implements KeyPart {}
 
+  /** NULL, as {@code IS NULL} asks for. Any other part's NULL matches nothing. */
+  record Null() implements KeyPart {}
+
   /** The elements of an array that reads no columns. */
   record Elements(Expr array) implements KeyPart {}
 

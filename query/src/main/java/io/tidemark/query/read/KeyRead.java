@@ -1,5 +1,8 @@
 package io.tidemark.query.read;
 
+import io.tidemark.storage.StorageFailure;
+import io.tidemark.storage.NotInMemory;
+import io.tidemark.storage.EpochGone;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
@@ -27,7 +30,33 @@ public record KeyRead(
     KeyRange within,
     int maxRows,
     byte @Nullable [] after) {
-  private static final int MAX_ROWS = 512;
+  static final int MAX_ROWS = 512;
+
+  /** Returns a read of the first rows in a range. It has no prefixes, and its answer no rest. */
+  static KeyRead ofRange(TableId table, KeyRange range, int maxRows, byte @Nullable [] after) {
+    return new KeyRead(table, false, new BytesVector(), range, maxRows, after);
+  }
+
+  /**
+   * Runs a read of a copy in this process, and returns whether that could answer. If not, another
+   * will give all of the rows, so those that were appended are taken away again.
+   */
+  static boolean tryInPlace(BytesVector keys, BytesVector values, Runnable read) {
+    int before = keys.size;
+    try {
+      read.run();
+      return true;
+    } catch (EpochGone | NotInMemory | StorageFailure e) {
+      truncate(keys, before);
+      truncate(values, before);
+      return false;
+    }
+  }
+
+  private static void truncate(BytesVector vector, int size) {
+    Arrays.fill(vector.nulls, size, vector.size, false);
+    vector.size = size;
+  }
 
   /** Answers a request whose kind has been read. {@link #readAnswer} takes the answer apart. */
   public static byte[] serve(RequestKind kind, WireReader request, ShardReader shard) {
@@ -47,7 +76,7 @@ public record KeyRead(
   }
 
   static KeyRead decode(RequestKind kind, WireReader in) {
-    TableId table = new TableId(new RelationId(in.readInt()), in.readInt(), in.readBoolean());
+    TableId table = in.readTable();
     BytesVector keys = new BytesVector();
     in.readVector(keys);
     return kind == RequestKind.GET_KEYS
@@ -69,8 +98,11 @@ public record KeyRead(
       return null;
     }
     int room = Math.min(maxRows, MAX_ROWS);
+    if (keys.size == 0) {
+      shard.scan(table, within, after, room, foundKeys, foundValues);
+    }
     for (int i = 0; i < keys.size; i++) {
-      KeyRange range = under(keys.bytes(i));
+      KeyRange range = under(keys.bytes(i), within);
       room -= shard.scan(table, range, i == 0 ? after : null, room, foundKeys, foundValues);
       if (room == 0) {
         return encode(i, Math.min(2 * maxRows, MAX_ROWS), foundKeys.bytes(foundKeys.size - 1));
@@ -79,7 +111,8 @@ public record KeyRead(
     return null;
   }
 
-  private KeyRange under(byte[] prefix) {
+  /** Returns the keys that start with a prefix and go on within a range. */
+  static KeyRange under(byte[] prefix, KeyRange within) {
     byte[] to = within.to();
     return new KeyRange(
         joined(prefix, within.from()),
@@ -96,9 +129,7 @@ public record KeyRead(
     WireWriter out =
         (whole ? RequestKind.GET_KEYS : RequestKind.SCAN_PREFIXES)
             .begin()
-            .writeLong(table.relation().value())
-            .writeLong(table.part())
-            .writeBoolean(table.ordered())
+            .writeTable(table)
             .writeVector(keys, firstKey);
     return (whole ? out : out.writeRange(within).writeLong(rows).writeBytes(lastRead)).toBytes();
   }

@@ -1,5 +1,6 @@
 package io.tidemark.query.read;
 
+import java.util.List;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.types.codec.Field;
@@ -9,15 +10,16 @@ import org.jspecify.annotations.Nullable;
  * The stretch of keys that a read needs, in each shard or under each prefix. It may take in more
  * than that, so the conditions and the limit that it comes from must still be applied.
  *
- * @param bounds on the key column that follows the prefix
+ * @param skipped the key columns between the prefix and the bounded one, which may have any values
+ * @param bounds on the key column that follows those
  * @param cut an ORDER BY that the keys follow, so that only as many rows matter as it lets through
  */
-public record KeySpan(@Nullable Bounds bounds, Rel.@Nullable Sort cut) {
-  public static final KeySpan ALL = new KeySpan(null, null);
+public record KeySpan(List<Field> skipped, @Nullable Bounds bounds, Rel.@Nullable Sort cut) {
+  public static final KeySpan ALL = new KeySpan(List.of(), null, null);
 
   /** The least and the greatest wanted value of a column. */
   public record Bounds(Field column, @Nullable Bound least, @Nullable Bound greatest) {}
 
-  /** A value that reads no columns. */
-  public record Bound(Expr value, boolean inclusive) {}
+  /** Values that read no columns, of which the one that lets most keys through counts. */
+  public record Bound(List<Expr> values, boolean inclusive) {}
 }

@@ -34,7 +34,7 @@ public final class KeyValues {
             switch (part) {
               case KeyPart.Constants(List<Expr> constants) -> constants;
               case KeyPart.Elements(Expr array) -> List.of(array);
-              case KeyPart.Outer _ -> List.of();
+              case KeyPart.Outer _, KeyPart.Null _ -> List.of();
             });
     this.scratch = Vector.of(columnType);
     this.values = scratch;
@@ -70,6 +70,10 @@ public final class KeyValues {
     return part instanceof KeyPart.Outer;
   }
 
+  boolean wantsNull() {
+    return part instanceof KeyPart.Null;
+  }
+
   /** Returns the values, with NULL for each that no row can have. */
   Vector values() {
     return values;
@@ -84,6 +88,10 @@ public final class KeyValues {
     switch (part) {
       case KeyPart.Outer(int column) ->
           use(execution.outerRows().column(column), execution.outerRows().size());
+      case KeyPart.Null _ -> {
+        scratch.addNull();
+        use(scratch, 1);
+      }
       case KeyPart.Elements _ -> {
         ObjectVector array = (ObjectVector) formula.evaluateOnce()[0];
         Vector elements = array.isNull(0) ? scratch : (Vector) array.values[0];

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the rows with certain keys or prefixes, in place if this process has a copy. */
 public final class Lookup implements RowSource {
-  private static final int MAX_IN_FLIGHT = 64;
+  private static final int MAX_IN_FLIGHT = 128;
   private static final int BYTES_PER_WORK_UNIT = 32;
 
   private final Execution execution;
@@ -51,7 +51,7 @@ public final class Lookup implements RowSource {
 
   /**
    * Makes a look-up by the layout's leading key columns, with one part for each. The rows of one
-   * prefix come in the order of their keys.
+   * prefix in one shard come in the order of their keys.
    */
   public Lookup(
       Execution execution,
@@ -63,9 +63,7 @@ public final class Lookup implements RowSource {
     this.execution = execution;
     this.table = layout.table();
     this.whole = layout.hasWholeKey() && parts.size() == layout.keyColumns().size();
-    List<SqlType> keyTypes =
-        layout.keyColumns().stream().limit(parts.size()).map(shape.types()::get).toList();
-    this.wanted = new KeyList(execution, layout, parts, keyTypes);
+    this.wanted = new KeyList(execution, layout, parts);
     this.span = new SpanValues(execution, span);
     this.decoder = new FilteredDecoder(execution, layout, shape.needed(), conditions);
   }
@@ -125,21 +123,8 @@ public final class Lookup implements RowSource {
   private void read(int shard, KeyRead read) {
     ShardAccess shards = execution.context().shards();
     ShardReader local = shards.local(shard);
-    if (local == null || !readInPlace(shard, local, read)) {
+    if (local == null || !KeyRead.tryInPlace(keys, values, () -> remember(shard, read.run(local, keys, values)))) {
       inFlight.add(new PendingRead(shard, shards.read(shard, read.encode(), false)));
-    }
-  }
-
-  private boolean readInPlace(int shard, ShardReader local, KeyRead read) {
-    int before = keys.size;
-    try {
-      remember(shard, read.run(local, keys, values));
-      return true;
-    } catch (EpochGone | NotInMemory | StorageFailure e) {
-      // Another copy will give all of these rows, so those that were read must go.
-      truncate(keys, before);
-      truncate(values, before);
-      return false;
     }
   }
 
@@ -149,8 +134,4 @@ public final class Lookup implements RowSource {
     }
   }
 
-  private static void truncate(BytesVector vector, int size) {
-    Arrays.fill(vector.nulls, size, vector.size, false);
-    vector.size = size;
-  }
 }

@@ -7,38 +7,28 @@ import io.tidemark.storage.KeyRange;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks any copy of a shard for the next page of a scan.
+ * Asks a worker for the next page of a scan. The page starts in the first of some shards, and goes
+ * on through the others for as long as it has room and the worker has them.
  *
  * @param fragment an encoded {@link Fragment}
- * @param enough the shard's scan ends once the page has this many rows
- * @param after the last stored key of the previous page, or null at the start
- * @param small whether the page must take no longer than a point read may
+ * @param after the last stored key that has been read in the first shard, or null at its start
  */
 public record PageRequest(
-    byte[] fragment,
-    byte[] bindings,
-    KeyRange range,
-    long enough,
-    byte @Nullable [] after,
-    boolean small) {
+    byte[] fragment, byte[] bindings, KeyRange range, int[] shards, byte @Nullable [] after) {
   /** Reads a request whose kind has been read. */
   public static PageRequest decode(WireReader in) {
     return new PageRequest(
-        in.readBytes(),
-        in.readBytes(),
-        in.readRange(),
-        in.readLong(),
-        in.readOptionalBytes(),
-        in.readBoolean());
+        in.readBytes(), in.readBytes(), in.readRange(), in.readInts(), in.readOptionalBytes());
   }
 
   /**
    * Encodes a page.
    *
-   * @param lastKey where the next page starts, or null if this one is the last
+   * @param finished how many of the shards have been read to their end
+   * @param lastKey the last that has been read in the shard after those, if any
    */
-  public static byte[] answer(byte @Nullable [] lastKey, byte[] rows) {
-    return new WireWriter().writeBytes(lastKey).writeBytes(rows).toBytes();
+  public static byte[] answer(int finished, byte @Nullable [] lastKey, byte[] rows) {
+    return new WireWriter().writeLong(finished).writeBytes(lastKey).writeBytes(rows).toBytes();
   }
 
   byte[] encode() {
@@ -47,9 +37,8 @@ public record PageRequest(
         .writeBytes(fragment)
         .writeBytes(bindings)
         .writeRange(range)
-        .writeLong(enough)
+        .writeInts(shards)
         .writeBytes(after)
-        .writeBoolean(small)
         .toBytes();
   }
 }

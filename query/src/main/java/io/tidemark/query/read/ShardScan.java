@@ -1,5 +1,7 @@
 package io.tidemark.query.read;
 
+import java.util.concurrent.CompletableFuture;
+import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.query.ShardAccess;
@@ -21,8 +23,10 @@ import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has the shards run a {@link Fragment}, and yields their pages. Pages are taken in the order in
- * which they were asked for, so that the result does not depend on which copy was fastest.
+ * Has the workers run a {@link Fragment}, and yields their pages. Each worker is asked once for all
+ * its shards, and only a scan that takes more pages splits them up to read several at a time. Pages
+ * are taken in the order in which they were asked for, so that the result does not depend on which
+ * worker was fastest.
  */
 public final class ShardScan implements RowSource {
   private static final int MAX_IN_FLIGHT = 32;
@@ -36,63 +40,57 @@ public final class ShardScan implements RowSource {
   private final Execution execution;
   private final Fragment fragment;
   private final byte[] encodedFragment;
-  private final boolean singleton;
+  private final StoredLayout layout;
   private final SpanValues span;
   private final RowCodec codec;
   private final int[] sent;
   private final Vector[] columns;
-  private final Deque<PendingRead> inFlight = new ArrayDeque<>();
+  private final Deque<int[]> unasked = new ArrayDeque<>();
+  private final Deque<Page> inFlight = new ArrayDeque<>();
   private long heldBytes;
   private byte[] bindings = new byte[0];
   private KeyRange range = KeyRange.ALL;
 
-  /** How many more rows of each shard matter. */
-  private long[] wanted = {};
-
-  private int nextShard;
-  private int endShard;
-
   /** Grows with each page, so that a query that stops early has asked for little. */
   private int window;
 
+  private record Page(int[] shards, CompletableFuture<byte[]> answer) {}
+
   private ShardScan(
-      Execution execution, Fragment fragment, byte[] encoded, boolean singleton, KeySpan span) {
+      Execution execution, Fragment fragment, byte[] encoded, StoredLayout layout, KeySpan span) {
     Shape shape = fragment.shape();
     this.execution = execution;
     this.fragment = fragment;
     this.encodedFragment = encoded;
-    this.singleton = singleton;
-    this.span = new SpanValues(execution, span);
+    this.layout = layout;
+    this.span = new SpanValues(execution, span.skipped().isEmpty() ? span : KeySpan.ALL);
     this.codec = RowCodec.of(shape.types(), shape.neededColumns());
     this.sent = shape.needed().stream().toArray();
     this.columns = Batch.vectorsOf(shape.types());
-
     execution.atEachEnd(this::cancelPages);
   }
 
-  /** Returns the factory of scans of all shards, or of the singleton shard alone. */
-  public static Factory of(Fragment fragment, boolean singleton, KeySpan span) {
+  /** Returns the factory of scans of all shards that may have rows in the layout. */
+  public static Factory of(Fragment fragment, StoredLayout layout, KeySpan span) {
     byte[] encoded = Codec.encode(fragment);
-    return execution -> new ShardScan(execution, fragment, encoded, singleton, span);
+    return execution -> new ShardScan(execution, fragment, encoded, layout, span);
   }
 
   @Override
   public void open() {
     bindings = Bindings.encode(fragment.parameters(), execution.context());
     cancelPages();
-    nextShard = singleton ? Dataflow.SINGLETON_SHARD : 0;
-    endShard = singleton ? nextShard + 1 : execution.context().shards().shardCount();
-    window = 1;
+    ShardAccess shards = execution.context().shards();
+    unasked.addAll(Shards.byWorker(shards, Shards.of(layout, shards)));
+    window = fragment.needsAllRows() ? Math.min(unasked.size(), MAX_IN_FLIGHT) : 1;
     range = span.range();
-    wanted = Scratch.atLeast(wanted, endShard);
-    Arrays.fill(wanted, span.rows());
   }
 
   @Override
   public Step next() {
     while (true) {
-      while (inFlight.size() < window && nextShard < endShard) {
-        ask(nextShard++, null);
+      while (inFlight.size() < window && !unasked.isEmpty()) {
+        ask(unasked.removeFirst(), null);
       }
       if (inFlight.isEmpty()) {
         hold(0);
@@ -112,8 +110,9 @@ public final class ShardScan implements RowSource {
   }
 
   private void cancelPages() {
-    inFlight.forEach(read -> read.answer().cancel(false));
+    inFlight.forEach(page -> page.answer().cancel(false));
     inFlight.clear();
+    unasked.clear();
     hold(0);
   }
 
@@ -124,33 +123,35 @@ public final class ShardScan implements RowSource {
     }
   }
 
-  private void ask(int shard, byte @Nullable [] after) {
-    // A table of one shard is mostly tiny, and reading it should not wait behind full scans.
-    boolean small = singleton && after == null;
-    byte[] request =
-        new PageRequest(encodedFragment, bindings, range, wanted[shard], after, small).encode();
-    ShardAccess shards = execution.context().shards();
-    inFlight.add(
-        new PendingRead(
-            shard, small ? shards.readShared(shard, request) : shards.read(shard, request, true)));
+  private void ask(int[] shards, byte @Nullable [] after) {
+    byte[] request = new PageRequest(encodedFragment, bindings, range, shards, after).encode();
+    inFlight.add(new Page(shards, execution.scan().read(shards[0], request)));
   }
 
-  private Batch take(PendingRead read) {
-    byte[] answer = Futures.resultOf(read.answer());
+  private Batch take(Page page) {
+    byte[] answer = Futures.resultOf(page.answer());
     execution.spend(WORK_PER_PAGE + answer.length / BYTES_PER_WORK_UNIT);
     window = Math.min(window + 1, Math.clamp(BYTES_IN_FLIGHT / answer.length, 1, MAX_IN_FLIGHT));
     // Besides those in flight, one page is being decoded and another is being used.
     hold((Math.max(window, inFlight.size() + 1) + 2L) * answer.length);
     WireReader in = new WireReader(answer);
-    byte[] lastKey = in.readOptionalBytes();
+    goOn(page.shards(), in.readInt(), in.readOptionalBytes());
     Batch rows = codec.decodeBatch(in.readBytes());
-    wanted[read.shard()] -= rows.size();
-    if (lastKey != null) {
-      ask(read.shard(), lastKey);
-    }
     for (int i = 0; i < sent.length; i++) {
       columns[sent[i]] = rows.column(i);
     }
     return new Batch(columns, rows.size(), rows.weights());
+  }
+
+  /** Asks for what a page has left of its shards, in two halves if there is room for both. */
+  private void goOn(int[] shards, int finished, byte @Nullable [] lastKey) {
+    int end = shards.length;
+    if (end - finished > 1 && inFlight.size() + unasked.size() + 1 < window) {
+      end = (finished + end) / 2;
+      unasked.add(Arrays.copyOfRange(shards, end, shards.length));
+    }
+    if (finished < end) {
+      ask(Arrays.copyOfRange(shards, finished, end), lastKey);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.query.read;
 
+import io.tidemark.types.codec.RowOrder;
 import io.tidemark.query.operator.Execution;
 import io.tidemark.query.operator.RowWindow;
 import io.tidemark.storage.KeyRange;
@@ -28,13 +29,13 @@ final class SpanValues {
     window = span.cut() == null ? () -> RowWindow.ALL : RowWindow.of(execution, span.cut());
   }
 
-  /** Returns the wanted keys, as they go on after the prefix. */
+  /** Returns the wanted keys, as they go on after the prefix and the skipped columns. */
   KeyRange range() {
     if (first == null && last == null) {
       return KeyRange.ALL;
     }
-    byte[] from = first == null ? null : first.key(!first.inclusive);
-    byte[] to = last == null ? null : last.key(last.inclusive);
+    byte[] from = first == null ? null : first.key(!first.inclusive, -1);
+    byte[] to = last == null ? null : last.key(last.inclusive, 1);
     from = from == null ? KeyRange.ALL.from() : from;
     return new KeyRange(from, to != null && Arrays.compareUnsigned(to, from) < 0 ? from : to);
   }
@@ -50,23 +51,29 @@ final class SpanValues {
           ? null
           : new End(
               new KeyValues(
-                  execution, new KeyPart.Constants(List.of(bound.value())), column.type()),
+                  execution, new KeyPart.Constants(bound.values()), column.type()),
               new KeyCodec(List.of(column.at(0))),
               bound.inclusive());
     }
 
     /**
-     * Returns the place before or after all keys with the value, or null if the column cannot hold
+     * Returns the place before or after all keys with a value, or null if the column cannot hold
      * it, as an integer cannot hold 2.5.
+     *
+     * @param sign -1 to take the value that comes first, and 1 for the last
      */
-    byte @Nullable [] key(boolean after) {
+    byte @Nullable [] key(boolean after, int sign) {
       value.evaluate();
-      if (value.values().isNull(0)) {
-        return null;
+      BytesVector keys = new BytesVector();
+      codec.encode(new Vector[] {value.values()}, null, value.count(), keys);
+      int chosen = 0;
+      for (int row = 0; row < keys.size; row++) {
+        if (value.values().isNull(row)) {
+          return null;
+        }
+        chosen = sign * Integer.signum(RowOrder.compareBytes(keys, row, keys, chosen)) > 0 ? row : chosen;
       }
-      BytesVector key = new BytesVector();
-      codec.encode(new Vector[] {value.values()}, null, 1, key);
-      return after ? KeyRange.prefixed(key.bytes(0)).to() : key.bytes(0);
+      return after ? KeyRange.prefixed(keys.bytes(chosen)).to() : keys.bytes(chosen);
     }
   }
 }

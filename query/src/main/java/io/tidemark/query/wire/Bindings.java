@@ -51,7 +51,8 @@ public record Bindings(Vector[] parameters, long epoch, long timeMicros) {
         });
   }
 
-  private static RowCodec codecOf(List<Expr.Parameter> used) {
+  /** Returns a codec of the used parameters, as one row of all. */
+  public static RowCodec codecOf(List<Expr.Parameter> used) {
     return new RowCodec(
         used.stream().map(each -> Field.ascending(each.index(), each.type())).toList());
   }

@@ -1,5 +1,6 @@
 package io.tidemark.query.wire;
 
+import java.util.List;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 
@@ -8,10 +9,13 @@ public enum RequestKind {
   GET_KEYS(1),
   SCAN_PREFIXES(2),
   SCAN_PAGE(3),
+  SWEEP(7),
   READ_CHANGED(16),
   CHANGE_ROWS(4),
   RUN_STATEMENT(5),
   BACKUP_PAGE(6);
+
+  private static final List<RequestKind> ALL = List.of(values());
 
   private final int tag;
 
@@ -21,7 +25,7 @@ public enum RequestKind {
 
   public static RequestKind read(WireReader in) {
     int tag = in.readInt();
-    for (RequestKind kind : values()) {
+    for (RequestKind kind : ALL) {
       if (kind.tag == tag) {
         return kind;
       }

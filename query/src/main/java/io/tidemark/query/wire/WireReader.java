@@ -1,5 +1,7 @@
 package io.tidemark.query.wire;
 
+import io.tidemark.types.RelationId;
+import io.tidemark.storage.TableId;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.storage.KeyRange;
@@ -52,6 +54,16 @@ public final class WireReader {
 
   public KeyRange readRange() {
     return new KeyRange(readBytes(), readOptionalBytes());
+  }
+
+  public TableId readTable() {
+    return new TableId(new RelationId(readInt()), readInt(), readBoolean());
+  }
+
+  public int[] readInts() {
+    int[] values = new int[Objects.checkIndex(readInt(), data.length)];
+    Arrays.setAll(values, _ -> readInt());
+    return values;
   }
 
   /** Appends the rows of a vector. */

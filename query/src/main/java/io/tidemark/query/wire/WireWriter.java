@@ -1,5 +1,6 @@
 package io.tidemark.query.wire;
 
+import io.tidemark.storage.TableId;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.types.BytesVector;
@@ -30,6 +31,18 @@ public final class WireWriter {
 
   public WireWriter writeRange(KeyRange range) {
     return writeBytes(range.from()).writeBytes(range.to());
+  }
+
+  public WireWriter writeTable(TableId table) {
+    return writeLong(table.relation().value()).writeLong(table.part()).writeBoolean(table.ordered());
+  }
+
+  public WireWriter writeInts(int[] values) {
+    writeLong(values.length);
+    for (int value : values) {
+      writeLong(value);
+    }
+    return this;
   }
 
   /** Writes a vector's rows from {@code firstRow} on. */

@@ -26,6 +26,6 @@ public final class OneShard implements ShardAccess {
 
   @Override
   public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
-    return CompletableFuture.completedFuture(READS.read(request, reader));
+    return CompletableFuture.completedFuture(READS.read(request, reader, _ -> null));
   }
 }

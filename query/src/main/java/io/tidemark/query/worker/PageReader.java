@@ -1,5 +1,6 @@
 package io.tidemark.query.worker;
 
+import java.util.function.IntFunction;
 import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Execution;
@@ -14,7 +15,7 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one page of a shard's stored rows: few enough for a few milliseconds of work. */
+/** Reads one page of some shards' stored rows: few enough for a few milliseconds of work. */
 final class PageReader implements RowSource {
   private static final int MAX_PAGE_ROWS = 32_768;
   private static final int MAX_PAGE_BYTES = 2 << 20;
@@ -22,6 +23,9 @@ final class PageReader implements RowSource {
 
   /** Nothing is known of the rows' size until some have been read. */
   private static final int FIRST_CHUNK_ROWS = 128;
+
+  /** Turning to another shard costs about as much as reading this many rows. */
+  private static final int ROWS_PER_SHARD = 8;
 
   private final Execution execution;
   private final TableId table;
@@ -31,6 +35,9 @@ final class PageReader implements RowSource {
   private @Nullable ShardReader shard;
   private byte @Nullable [] lastKey;
   private KeyRange range = KeyRange.ALL;
+  private IntFunction<@Nullable ShardReader> others = _ -> null;
+  private int[] shards = {};
+  private int finished;
   private int chunkRows;
   private int rowsLeft;
   private int bytesLeft;
@@ -44,27 +51,30 @@ final class PageReader implements RowSource {
   }
 
   /** Says where the next run reads. */
-  void seek(ShardReader newShard, PageRequest request) {
-    shard = newShard;
+  void seek(PageRequest request, ShardReader first, IntFunction<@Nullable ShardReader> later) {
+    shard = first;
+    others = later;
+    shards = request.shards();
+    finished = 0;
     range = request.range();
     lastKey = request.after();
-    chunkRows = Math.clamp(request.enough(), 1, FIRST_CHUNK_ROWS);
-    rowsLeft = request.small() ? FIRST_CHUNK_ROWS : MAX_PAGE_ROWS;
+    chunkRows = FIRST_CHUNK_ROWS;
+    rowsLeft = MAX_PAGE_ROWS;
     bytesLeft = MAX_PAGE_BYTES;
-  }
-
-  /** Ends the page, and makes it the shard's last. */
-  void finish() {
-    stop();
-    lastKey = null;
   }
 
   /** Ends the page after the rows that have been read. */
   void stop() {
     shard = null;
+    others = _ -> null;
   }
 
-  /** Returns where the next page starts, or null if this one has reached the end. */
+  /** Returns how many of the request's shards have been read to their end. */
+  int finished() {
+    return finished;
+  }
+
+  /** Returns the last key that has been read in the shard after the finished ones, if any. */
   byte @Nullable [] lastKey() {
     return lastKey;
   }
@@ -93,11 +103,17 @@ final class PageReader implements RowSource {
     rowsLeft -= count;
     bytesLeft -= bytes;
     lastKey = count < chunkRows ? null : keys.bytes(count - 1);
-    if (lastKey == null || rowsLeft <= 0 || bytesLeft <= 0) {
+    if (lastKey == null) {
+      rowsLeft -= ROWS_PER_SHARD;
+      shard = ++finished < shards.length ? others.apply(shards[finished]) : null;
+    }
+    if (shard == null || rowsLeft <= 0 || bytesLeft <= 0) {
       stop();
     }
-    chunkRows =
-        Math.clamp(
-            (long) CHUNK_BYTES * count / (bytes + 1), 1, Math.min(8 * chunkRows, BATCH_ROWS));
+    if (count > 0) {
+      chunkRows =
+          Math.clamp(
+              (long) CHUNK_BYTES * count / (bytes + 1), 1, Math.min(8 * chunkRows, BATCH_ROWS));
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.query.worker;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Execution;
@@ -39,24 +41,22 @@ final class PageRunner {
   }
 
   /** Answers a request, and offers itself for the next. */
-  byte[] run(PageRequest request, ShardReader shard, Spares<PageRunner> spares) {
+  byte[] run(PageRequest request, ShardReader shard, IntFunction<@Nullable ShardReader> others, Spares<PageRunner> spares) {
     execution.begin(
         Bindings.decode(fragment.parameters(), request.bindings()).contextOn(new OneShard(shard)));
-    reader.seek(shard, request);
+    reader.seek(request, shard, others);
     root.open();
     output.clear();
     for (Step step = Execution.YIELD; !(step instanceof Step.Done); step = root.next()) {
       execution.beginTurn();
       if (step instanceof Step.Rows(Batch rows)) {
         output.addAll(rows);
-        if (output.size() >= request.enough()) {
-          reader.finish();
-        } else if (output.sizeBytes() > MAX_OUTPUT_BYTES) {
+        if (output.sizeBytes() > MAX_OUTPUT_BYTES) {
           reader.stop();
         }
       }
     }
-    byte[] answer = PageRequest.answer(reader.lastKey(), codec.encodeBatch(output.batch()));
+    byte[] answer = PageRequest.answer(reader.finished(), reader.lastKey(), codec.encodeBatch(output.batch()));
     if (execution.end()) {
       spares.giveBack(this);
     } else {

@@ -1,5 +1,9 @@
 package io.tidemark.query.worker;
 
+import io.tidemark.storage.EpochGone;
+import io.tidemark.query.read.Sweep;
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidemark.query.BackupPages;
@@ -32,24 +36,38 @@ public final class ShardReads {
           .build(ShardReads::compile);
 
   /** Works as {@link ShardRequests#read} does. */
-  public byte[] read(byte[] request, ShardReader shard) {
+  public byte[] read(byte[] request, ShardReader shard, IntFunction<@Nullable ShardReader> others) {
     WireReader in = new WireReader(request);
     RequestKind kind = RequestKind.read(in);
     return switch (kind) {
       case GET_KEYS, SCAN_PREFIXES -> KeyRead.serve(kind, in, shard);
       case READ_CHANGED -> {
-        ShardReader changed = shard.changedSince(in.readLong(), in.readBoolean());
-        yield read(in.readBytes(), changed);
+        long earlierEpoch = in.readLong();
+        boolean before = in.readBoolean();
+        yield read(
+            in.readBytes(),
+            shard.changedSince(earlierEpoch, before),
+            other -> changed(others.apply(other), earlierEpoch, before));
       }
+      case SWEEP -> Sweep.serve(in, shard, others);
       case SCAN_PAGE -> {
         PageRequest page = PageRequest.decode(in);
         Spares<PageRunner> spares = runners.get(ByteBuffer.wrap(page.fragment()));
-        yield spares.take().run(page, shard, spares);
+        yield spares.take().run(page, shard, others, spares);
       }
       case BACKUP_PAGE -> BackupPages.serve(in, shard);
       case CHANGE_ROWS, RUN_STATEMENT ->
           throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a write was sent as a read");
     };
+  }
+
+  private static @Nullable ShardReader changed(@Nullable ShardReader shard, long earlierEpoch, boolean before) {
+    try {
+      return shard == null ? null : shard.changedSince(earlierEpoch, before);
+    } catch (EpochGone e) {
+      // The request ends before this shard, and the next one finds a copy that has both epochs.
+      return null;
+    }
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // Each key wraps a whole array.

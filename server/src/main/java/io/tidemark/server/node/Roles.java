@@ -44,7 +44,8 @@ public final class Roles {
               config.zone(),
               config.lanes(),
               storeBytes);
-      localShards = Worker.start(platform, settings, connectors)::snapshotInMemory;
+      Worker worker = Worker.start(platform, settings, connectors);
+      localShards = new LocalShards(worker::snapshotInMemory, worker::directory);
     }
     return config.roles().contains(Role.GATEWAY)
         ? Optional.of(ClusterClient.start(platform, attendance::roster, localShards))

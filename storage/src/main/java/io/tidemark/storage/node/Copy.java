@@ -1,5 +1,6 @@
 package io.tidemark.storage.node;
 
+import io.tidemark.storage.TableDirectory;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.Retention;
@@ -49,7 +50,8 @@ final class Copy {
   private long changes;
   private long changesAtLastVisit = -1;
 
-  Copy(Base base, ShardState state, NodeFiles files) {
+  Copy(Base base, ShardState state, NodeFiles files, TableDirectory directory) {
+    state.listIn(directory);
     this.shard = base.shard();
     this.id = base.copy();
     this.neededFrom = base.logPosition();

@@ -1,5 +1,6 @@
 package io.tidemark.storage.node;
 
+import io.tidemark.storage.TableDirectory;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
 import io.tidemark.storage.Holding;
@@ -37,6 +38,7 @@ final class NodeStore implements Store {
   private static final int MAX_LOADERS = 6;
 
   final Budget budget;
+  private final TableDirectory directory = new TableDirectory();
   final NodeFiles files;
   final Checkpointer checkpointer;
   final Evictor evictor;
@@ -116,6 +118,11 @@ final class NodeStore implements Store {
   public void retain(Retention retention) {
     this.retention = retention;
     scheduleSweep();
+  }
+
+  @Override
+  public TableDirectory directory() {
+    return directory;
   }
 
   @Override
@@ -223,7 +230,7 @@ final class NodeStore implements Store {
             state.head().stamp(),
             files.log.end());
     files.manifest.add(base);
-    return new Copy(base, state, files);
+    return new Copy(base, state, files, directory);
   }
 
   private static void release(@Nullable NodeShard shard) {

@@ -1,5 +1,6 @@
 package io.tidemark.storage.shard;
 
+import io.tidemark.storage.TableDirectory;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
@@ -24,6 +25,7 @@ public final class ShardState {
   private final OpenEpoch open;
   final Collector collector;
   private final PinWait pinWait;
+  private TableDirectory directory = new TableDirectory();
   private volatile Size size = Size.NONE;
   private long collections;
   private boolean frozen;
@@ -41,6 +43,15 @@ public final class ShardState {
     pinWait = new PinWait(tables, chain, budget);
     spiller = new Spiller(this, budget);
     archives = new Archives(this);
+  }
+
+  /** Enters its tables in a store's directory, now and with each epoch that changes them. */
+  public void listIn(TableDirectory stores) {
+    synchronized (tables) {
+      directory = stores;
+      directory.copyAdded(head().number());
+      tables.all().forEach(table -> directory.changed(table.id, tables.shard, head().number()));
+    }
   }
 
   public Epoch head() {
@@ -171,6 +182,7 @@ public final class ShardState {
       boolean collected = collector.collect(horizon);
       for (Table table : tables.all()) {
         if (isDropped.test(table.id.relation())) {
+          directory.dropped(table.id, chain.horizon().number());
           tables.drop(table);
           collected = true;
         }
@@ -240,7 +252,9 @@ public final class ShardState {
   }
 
   private void advance(Stamp stamp) {
-    chain.append(new Epoch(stamp, tables.undo.end(), tables.changes, tables.undo.takeOpenRuns()));
+    List<UndoRun> runs = tables.undo.takeOpenRuns();
+    runs.forEach(run -> directory.changed(run.table.id, tables.shard, stamp.epoch()));
+    chain.append(new Epoch(stamp, tables.undo.end(), tables.changes, runs));
     measure();
   }
 

@@ -1,0 +1,12 @@
+package io.tidemark.query;
+
+import io.tidemark.types.Batch;
+import java.util.Map;
+
+/**
+ * A query's whole result, which all who ask the same question get. Safe from any thread.
+ *
+ * @param rows nobody changes them, and there may be none
+ * @param encodings the rows as they have been sent to clients, each under what tells it apart
+ */
+public record SharedResult(Batch rows, Map<Object, byte[]> encodings) {}

@@ -1,0 +1,213 @@
+package io.tidemark.query.read;
+
+import io.tidemark.dataflow.layout.RowDecoder;
+import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.plan.Expr;
+import io.tidemark.query.ShardAccess;
+import io.tidemark.query.Step;
+import io.tidemark.query.operator.Execution;
+import io.tidemark.query.operator.Futures;
+import io.tidemark.query.operator.RowSource;
+import io.tidemark.query.operator.Shape;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.codec.RowOrder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the rows of one prefix, which may be empty, in the order of their keys, from all the shards
+ * that they lie in. It takes a few rows from each, and more only from those that run out.
+ */
+public final class MergedRead implements RowSource {
+  /** All shards together hand over about this many rows at a time. */
+  private static final int BUFFERED_ROWS = 8192;
+
+  /** A request costs more than this many rows that nobody needs. */
+  private static final int ROWS_PER_REQUEST = 32;
+
+  private static final int WORK_PER_READ = 8;
+  private static final int BYTES_PER_WORK_UNIT = 32;
+
+  private final Execution execution;
+  private final StoredLayout layout;
+  private final KeyList wanted;
+  private final SpanValues span;
+  private final RowDecoder decoder;
+  private final Execution.Reservation memory;
+  private final BytesVector prefix = new BytesVector();
+  private final BytesVector keys = new BytesVector();
+  private final BytesVector values = new BytesVector();
+  private final List<Stream> streams = new ArrayList<>();
+
+  /** The streams that must get rows before the least key is known. */
+  private final Deque<Stream> empty = new ArrayDeque<>();
+
+  private final Deque<Stream> asked = new ArrayDeque<>();
+  private final PriorityQueue<Stream> ready =
+      new PriorityQueue<>((a, b) -> RowOrder.compareBytes(a.keys, a.row, b.keys, b.row));
+  private KeyRange range = KeyRange.ALL;
+  private int streamCount;
+  private long bufferedBytes;
+
+  /** Starts at what a LIMIT wants, and grows in case a filter drops rows. */
+  private int batchRows;
+
+  /** One shard's rows. */
+  private static final class Stream {
+    final BytesVector keys = new BytesVector();
+    final BytesVector values = new BytesVector();
+    int shard;
+    int row;
+    int chunkRows;
+    boolean hasMore;
+    @Nullable CompletableFuture<byte[]> answer;
+  }
+
+  /** Makes a read whose parts give one value for each of the layout's leading key columns. */
+  public MergedRead(
+      Execution execution,
+      StoredLayout layout,
+      List<KeyPart> parts,
+      KeySpan span,
+      List<Expr> conditions,
+      Shape shape) {
+    this.execution = execution;
+    this.layout = layout;
+    this.wanted = new KeyList(execution, layout, parts);
+    this.span = new SpanValues(execution, span);
+    this.decoder = new FilteredDecoder(execution, layout, shape.needed(), conditions);
+    this.memory = execution.newReservation();
+  }
+
+  @Override
+  public void open() {
+    empty.clear();
+    asked.clear();
+    ready.clear();
+    streamCount = 0;
+    bufferedBytes = 0;
+    wanted.evaluate();
+    while (wanted.hasMore()) {
+      addStream(wanted.nextGroup(prefix));
+    }
+    if (streamCount > 0) {
+      range = KeyRead.under(prefix.bytes(0), span.range());
+      batchRows = Math.clamp(span.rows(), 1, BATCH_ROWS);
+    }
+  }
+
+  @Override
+  public Step next() {
+    while (true) {
+      keys.clear();
+      values.clear();
+      Step pause = collect();
+      execution.spend(keys.size + values.used / BYTES_PER_WORK_UNIT);
+      if (keys.size == 0) {
+        return pause == null ? Step.DONE : pause;
+      }
+      batchRows = Math.min(2 * batchRows, BATCH_ROWS);
+      Batch rows = decoder.decode(keys, values);
+      if (rows.size() > 0) {
+        return new Step.Rows(rows);
+      }
+    }
+  }
+
+  private void addStream(int shard) {
+    if (streamCount == streams.size()) {
+      streams.add(new Stream());
+    }
+    Stream stream = streams.get(streamCount++);
+    stream.shard = shard;
+    stream.chunkRows = 0;
+    stream.keys.clear();
+    stream.values.clear();
+    empty.add(stream);
+  }
+
+  /** Moves the next stored rows to the output, and returns what to wait for if it must stop. */
+  private @Nullable Step collect() {
+    while (keys.size < batchRows) {
+      Step pause = refill();
+      if (pause != null || ready.isEmpty()) {
+        return pause;
+      }
+      Stream least = ready.remove();
+      keys.addFrom(least.keys, least.row);
+      values.addFrom(least.values, least.row++);
+      if (least.row < least.keys.size) {
+        ready.add(least);
+      } else if (least.hasMore) {
+        empty.add(least);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Step refill() {
+    while (!empty.isEmpty()) {
+      if (execution.shouldYield()) {
+        return Execution.YIELD;
+      }
+      read(empty.removeFirst());
+    }
+    while (!asked.isEmpty()) {
+      Stream stream = asked.getFirst();
+      CompletableFuture<byte[]> answer = stream.answer;
+      if (answer != null) {
+        if (!answer.isDone()) {
+          return new Step.Wait(answer);
+        }
+        stream.answer = null;
+        KeyRead.readAnswer(Futures.resultOf(answer), stream.keys, stream.values);
+      }
+      filled(asked.removeFirst());
+    }
+    return null;
+  }
+
+  private void read(Stream stream) {
+    byte[] after = stream.keys.size == 0 ? null : stream.keys.bytes(stream.keys.size - 1);
+    bufferedBytes -= stream.keys.used + stream.values.used;
+    stream.keys.clear();
+    stream.values.clear();
+    execution.spend(WORK_PER_READ);
+    int share = Math.min(batchRows, 2 + 2 * batchRows / streamCount);
+    int most = Math.clamp(BUFFERED_ROWS / streamCount, ROWS_PER_REQUEST, KeyRead.MAX_ROWS);
+    stream.chunkRows = Math.min(Math.max(share, 2 * stream.chunkRows), most);
+    ShardAccess access = execution.context().shards();
+    ShardReader local = access.local(stream.shard);
+    if (local != null
+        && KeyRead.tryInPlace(
+            stream.keys,
+            stream.values,
+            () -> local.scan(layout.table(), range, after, stream.chunkRows, stream.keys, stream.values))) {
+      filled(stream);
+      return;
+    }
+    stream.chunkRows = Math.max(stream.chunkRows, Math.min(batchRows, ROWS_PER_REQUEST));
+    KeyRead read = KeyRead.ofRange(layout.table(), range, stream.chunkRows, after);
+    stream.answer = access.read(stream.shard, read.encode(), false);
+    asked.add(stream);
+  }
+
+  private void filled(Stream stream) {
+    stream.row = 0;
+    stream.hasMore = stream.keys.size == stream.chunkRows;
+    bufferedBytes += stream.keys.used + stream.values.used;
+    memory.set(bufferedBytes);
+    if (stream.keys.size > 0) {
+      ready.add(stream);
+    }
+  }
+}

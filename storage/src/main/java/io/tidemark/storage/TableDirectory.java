@@ -1,0 +1,67 @@
+package io.tidemark.storage;
+
+import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Which of a store's copies have ever had rows of each table, and when each table last changed in
+ * any of them. It speaks for a copy at every epoch that the copy has held before the question was
+ * asked. Safe from any thread.
+ */
+public final class TableDirectory {
+  private final Map<TableId, Entry> entries = new ConcurrentHashMap<>();
+
+  /** Nothing is known of changes up to this epoch, since a copy came whole or a table went. */
+  private final AtomicLong unknownUntil = new AtomicLong();
+
+  /** Earlier epochs may have tables that have been forgotten. */
+  private final AtomicLong completeFrom = new AtomicLong();
+
+  private static final class Entry {
+    final BitSet shards = new BitSet();
+    volatile long changedEpoch;
+  }
+
+  /** Notes that a copy has come with everything up to an epoch. Its tables are noted as changed. */
+  public void copyAdded(long epoch) {
+    unknownUntil.accumulateAndGet(epoch, Math::max);
+  }
+
+  /** Notes that an epoch changes a table. Call it before that epoch can be read. */
+  public void changed(TableId table, int shard, long epoch) {
+    Entry entry = entries.computeIfAbsent(table, _ -> new Entry());
+    synchronized (entry) {
+      entry.shards.set(shard);
+      if (epoch > entry.changedEpoch) {
+        entry.changedEpoch = epoch;
+      }
+    }
+  }
+
+  /** Forgets a table whose relation no epoch from this one on has. */
+  public void dropped(TableId table, long epoch) {
+    copyAdded(epoch);
+    completeFrom.accumulateAndGet(epoch, Math::max);
+    entries.remove(table);
+  }
+
+  /** Adds those of so many shards to a set whose copies may have rows of the table at an epoch. */
+  public void addShardsWith(TableId table, long epoch, int shardCount, BitSet shards) {
+    Entry entry = entries.get(table);
+    if (epoch < completeFrom.get()) {
+      shards.set(0, shardCount);
+    } else if (entry != null) {
+      synchronized (entry) {
+        shards.or(entry.shards);
+      }
+    }
+  }
+
+  /** Returns an epoch after which the table has changed in no copy. It may not be committed. */
+  public long lastChange(TableId table) {
+    Entry entry = entries.get(table);
+    return Math.max(unknownUntil.get(), entry == null ? 0 : entry.changedEpoch);
+  }
+}
