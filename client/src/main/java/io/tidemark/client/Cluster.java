@@ -55,7 +55,8 @@ public interface Cluster {
 
   /**
    * Completes once a large scan that starts now can run at full speed, so that a statement need not
-   * hold an epoch while it waits. It fails with 53000 if that takes long. Cancel it to stop waiting.
+   * hold an epoch while it waits. It fails with 53000 if that takes long. Cancel it to stop
+   * waiting.
    */
   default CompletableFuture<?> scanTurn() {
     return CompletableFuture.completedFuture(true);

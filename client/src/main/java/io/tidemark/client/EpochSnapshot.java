@@ -1,10 +1,6 @@
 package io.tidemark.client;
 
 import io.tidemark.dataflow.Dataflow;
-import io.tidemark.query.ReadCache;
-import java.util.BitSet;
-import io.tidemark.storage.TableId;
-import io.tidemark.storage.TableDirectory;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SystemRelations;
@@ -13,20 +9,22 @@ import io.tidemark.plan.postgres.CatalogRows;
 import io.tidemark.plan.postgres.CatalogSchema;
 import io.tidemark.protocol.Origin;
 import io.tidemark.protocol.SourceProgress;
+import io.tidemark.query.ReadCache;
 import io.tidemark.runtime.Codec;
 import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.TableDirectory;
+import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Stamp;
-import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A committed epoch, read through a gateway's connection to the cluster. */
@@ -191,7 +189,8 @@ final class EpochSnapshot implements Snapshot {
       return epoch;
     }
     Holdings known = holdings();
-    boolean knowsAll = singleton ? !known.missing.get(Dataflow.SINGLETON_SHARD) : known.missing.isEmpty();
+    boolean knowsAll =
+        singleton ? !known.missing.get(Dataflow.SINGLETON_SHARD) : known.missing.isEmpty();
     return knowsAll ? Math.min(epoch, known.directory.lastChange(table)) : epoch;
   }
 

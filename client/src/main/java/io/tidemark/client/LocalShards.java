@@ -1,9 +1,9 @@
 package io.tidemark.client;
 
-import java.util.function.Supplier;
-import io.tidemark.storage.TableDirectory;
 import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.TableDirectory;
 import io.tidemark.types.Stamp;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package io.tidemark.client;
 
-import io.tidemark.query.ShardAccess;
-import io.tidemark.query.ReadCache;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
+import io.tidemark.query.ReadCache;
+import io.tidemark.query.ShardAccess;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Network;
@@ -43,7 +43,8 @@ final class ReadRouter {
   private final Lease lease;
   private final PressureGauge gauge;
   private final ScanQueue scans;
-  private final ReadCache cache = new ReadCache(Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32));
+  private final ReadCache cache =
+      new ReadCache(Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32));
   private final AtomicLong ids;
   private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
 
@@ -65,7 +66,8 @@ final class ReadRouter {
     final AtomicInteger attempts = new AtomicInteger();
     volatile long retryNanos;
 
-    Pending(Kind kind, ShardRequest.Read read, long startedNanos, CompletableFuture<byte[]> result) {
+    Pending(
+        Kind kind, ShardRequest.Read read, long startedNanos, CompletableFuture<byte[]> result) {
       this.kind = kind;
 
       this.result = result;
@@ -95,11 +97,13 @@ final class ReadRouter {
   }
 
   CompletableFuture<byte[]> read(Stamp stamp, int shard, byte[] request) {
-    return holding(stamp, () -> start(stamp, shard, request, Kind.POINT, new CompletableFuture<>()));
+    return holding(
+        stamp, () -> start(stamp, shard, request, Kind.POINT, new CompletableFuture<>()));
   }
 
   CompletableFuture<byte[]> readAtWorker(Stamp stamp, int shard, byte[] request) {
-    return holding(stamp, () -> start(stamp, shard, request, Kind.SWEEP, new CompletableFuture<>()));
+    return holding(
+        stamp, () -> start(stamp, shard, request, Kind.SWEEP, new CompletableFuture<>()));
   }
 
   CompletableFuture<?> scanTurn() {
@@ -113,7 +117,15 @@ final class ReadRouter {
       @Override
       public CompletableFuture<byte[]> read(int shard, byte[] request) {
         return pages.add(first ->
-            holding(stamp, () -> start(stamp, shard, request, first ? Kind.FIRST_PAGE : Kind.LATER_PAGE, new CompletableFuture<>())));
+            holding(
+                stamp,
+                () ->
+                    start(
+                        stamp,
+                        shard,
+                        request,
+                        first ? Kind.FIRST_PAGE : Kind.LATER_PAGE,
+                        new CompletableFuture<>())));
       }
 
       @Override
@@ -151,8 +163,10 @@ final class ReadRouter {
       Stamp stamp, int shard, byte[] request, Kind kind, CompletableFuture<byte[]> result) {
     boolean bulk = kind == Kind.FIRST_PAGE || kind == Kind.LATER_PAGE;
     Pending read =
-        new Pending(kind,
-            new ShardRequest.Read(ids.incrementAndGet(), stamp, shard, bulk, kind == Kind.LATER_PAGE, request),
+        new Pending(
+            kind,
+            new ShardRequest.Read(
+                ids.incrementAndGet(), stamp, shard, bulk, kind == Kind.LATER_PAGE, request),
             clock.nanos(),
             result);
     pending.put(read.read.id(), read);

@@ -78,7 +78,8 @@ final class ScanQueue {
     CompletableFuture<byte[]> add(Function<Boolean, CompletableFuture<byte[]>> read) {
       CompletableFuture<byte[]> result = new CompletableFuture<>();
       synchronized (ScanQueue.this) {
-        boolean first = ++pages <= Math.max(LEAST_FIRST_PAGES, FIRST_PAGES_PER_NODE * nodes.getAsInt());
+        boolean first =
+            ++pages <= Math.max(LEAST_FIRST_PAGES, FIRST_PAGES_PER_NODE * nodes.getAsInt());
         Pages line = first ? firstPages : laterPages;
         Page page = new Page(() -> start(read.apply(first), result, line, turn), result);
         if (!first && !turn.hasScan) {
@@ -174,7 +175,8 @@ final class ScanQueue {
         actions.add(() -> next.given.complete(true));
       } else if (now - next.sinceNanos > PATIENCE_NANOS) {
         actions.add(() -> next.given.completeExceptionally(refusal()));
-        next.heldBack.forEach(page -> actions.add(() -> page.result.completeExceptionally(refusal())));
+        next.heldBack.forEach(
+            page -> actions.add(() -> page.result.completeExceptionally(refusal())));
       } else {
         return;
       }

@@ -40,7 +40,8 @@ class ScanQueueTest implements Clock {
     CompletableFuture<?> fourth = queue.scanTurn();
     pass(2001);
     for (CompletableFuture<?> refused : List.of(third.results.getLast(), fourth)) {
-      assertThat(((SqlException) refused.exceptionNow()).state()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+      assertThat(((SqlException) refused.exceptionNow()).state())
+          .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
     }
   }
 

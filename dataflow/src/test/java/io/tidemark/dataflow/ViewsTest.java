@@ -1,9 +1,9 @@
 package io.tidemark.dataflow;
 
-import io.tidemark.dataflow.graph.ViewGraphs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.dataflow.graph.ViewGraphs;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Relation;
 import java.util.Arrays;
@@ -114,7 +114,9 @@ class ViewsTest {
 
   @Test
   void aViewThatKeepsItsInputsKeyNeedsNoFurtherStage() {
-    view("daily", "SELECT shop, date '2027-01-01' + day::int AS day, sum(amount) AS amount FROM sales GROUP BY 1, 2");
+    view(
+        "daily",
+        "SELECT shop, date '2027-01-01' + day::int AS day, sum(amount) AS amount FROM sales GROUP BY 1, 2");
     view("best", "SELECT shop, max(amount) AS amount FROM daily GROUP BY shop");
     view("good", "SELECT amount, shop FROM best WHERE amount > 5");
     engine.insert("sales", "7,1,5,", "7,2,6,", "8,1,2,").commit();
@@ -196,7 +198,10 @@ class ViewsTest {
     assertThat(spreadOfFirstColumn("", "shop, note")).isEqualTo(16);
     assertThat(spreadOfFirstColumn("", "note, shop, day")).isEqualTo(16);
     assertThat(spreadOfFirstColumn("", "shop % 3, note")).isEqualTo(16);
-    assertThat(spreadOfFirstColumn("", "note, date_trunc('hour', timestamp '2027-01-01' + shop * interval '1 s')")).isEqualTo(1);
+    assertThat(
+            spreadOfFirstColumn(
+                "", "note, date_trunc('hour', timestamp '2027-01-01' + shop * interval '1 s')"))
+        .isEqualTo(1);
     assertThat(spreadOfFirstColumn("WITH (shard_by = 'all_columns')", "shop, day")).isEqualTo(256);
     assertThat(spreadOfFirstColumn("WITH (shard_by = 'first_column')", "note, shop")).isEqualTo(1);
   }
@@ -223,8 +228,21 @@ class ViewsTest {
         "CREATE MATERIALIZED VIEW v %s AS SELECT %s, count(*) FROM sales GROUP BY %2$s"
             .formatted(options, keys));
     Relation.View view = (Relation.View) engine.relation("v");
-    StoredLayout layout = StoredLayout.of(new ViewGraphs(engine.catalog()).of(
-        new Relation.View(view.id(), view.name(), view.columns(), view.definition(), view.plan(), view.options(), view.indexKey(), false, view.starts(), version)));
+    StoredLayout layout =
+        StoredLayout.of(
+            new ViewGraphs(engine.catalog())
+                .of(
+                    new Relation.View(
+                        view.id(),
+                        view.name(),
+                        view.columns(),
+                        view.definition(),
+                        view.plan(),
+                        view.options(),
+                        view.indexKey(),
+                        false,
+                        view.starts(),
+                        version)));
     engine.drop("v");
     return layout;
   }

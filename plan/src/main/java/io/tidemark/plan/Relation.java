@@ -154,7 +154,17 @@ public sealed interface Relation {
         Map<String, String> options,
         List<SortKey> indexKey,
         boolean building) {
-      this(id, name, columns, definition, plan, options, indexKey, building, Map.of(), LAYOUT_VERSION);
+      this(
+          id,
+          name,
+          columns,
+          definition,
+          plan,
+          options,
+          indexKey,
+          building,
+          Map.of(),
+          LAYOUT_VERSION);
     }
 
     /** Makes a view that is never bound again. */
@@ -196,16 +206,19 @@ public sealed interface Relation {
           options,
           indexKey,
           building,
-          starts, layoutVersion);
+          starts,
+          layoutVersion);
     }
 
     @Override
     public View withBuilding(boolean hidden) {
-      return new View(id, name, columns, definition, plan, options, indexKey, hidden, starts, layoutVersion);
+      return new View(
+          id, name, columns, definition, plan, options, indexKey, hidden, starts, layoutVersion);
     }
 
     public View startingAt(Map<RelationId, List<Long>> offsets) {
-      return new View(id, name, columns, definition, plan, options, indexKey, building, offsets, layoutVersion);
+      return new View(
+          id, name, columns, definition, plan, options, indexKey, building, offsets, layoutVersion);
     }
   }
 

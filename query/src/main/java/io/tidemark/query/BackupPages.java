@@ -76,7 +76,9 @@ public final class BackupPages {
                 .min(ORDER)
                 .map(other -> position(other, null))
                 .orElse(null);
-    return new WireWriter().writeBytes(next).writeTable(table)
+    return new WireWriter()
+        .writeBytes(next)
+        .writeTable(table)
         .writeVector(keys, 0)
         .writeVector(values, 0)
         .toBytes();
@@ -85,5 +87,4 @@ public final class BackupPages {
   private static byte[] position(TableId table, byte @Nullable [] after) {
     return new WireWriter().writeTable(table).writeBytes(after).toBytes();
   }
-
 }

@@ -1,6 +1,7 @@
 package io.tidemark.query;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * One execution of a query, for one thread at a time. It works only inside {@link #next}, so a
  * client that stops reading holds no more than the pages that are in flight.

@@ -1,7 +1,5 @@
 package io.tidemark.query;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntFunction;
 import io.tidemark.plan.Catalog;
 import io.tidemark.query.worker.ShardReads;
 import io.tidemark.query.write.ShardWrites;
@@ -10,6 +8,8 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The workers' side of queries and writes. */
 public final class Requests implements ShardRequests {

@@ -1,13 +1,13 @@
 package io.tidemark.query;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntFunction;
 import io.tidemark.plan.Catalog;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The workers' side of queries and writes. Requests and results are opaque to the cluster. */
 public interface ShardRequests {

@@ -24,7 +24,10 @@ class DashboardsTest {
 
   private final Database database =
       Database.onHeap(64)
-          .create(Database.example("sources.sql") + Database.example("views.sql") + Database.example("dashboards.sql"));
+          .create(
+              Database.example("sources.sql")
+                  + Database.example("views.sql")
+                  + Database.example("dashboards.sql"));
   private final Client client = new Client(database);
 
   DashboardsTest() {
@@ -34,8 +37,13 @@ class DashboardsTest {
         IntStream.range(0, 12_000)
             .mapToObj(i ->
                 "%d,%s,1,%d,1,placed,%3$d,1.00,C%02d"
-                    .formatted(i, LocalDateTime.of(2027, 1, 1, 0, 0).plusMinutes(1 + i / 20), 1 + i / 20, i % 20)));
-    database.ingest("stock_moves", IntStream.range(0, 50).mapToObj("2027-01-01,1,1,%d,2"::formatted));
+                    .formatted(
+                        i,
+                        LocalDateTime.of(2027, 1, 1, 0, 0).plusMinutes(1 + i / 20),
+                        1 + i / 20,
+                        i % 20)));
+    database.ingest(
+        "stock_moves", IntStream.range(0, 50).mapToObj("2027-01-01,1,1,%d,2"::formatted));
   }
 
   @ParameterizedTest
@@ -43,7 +51,9 @@ class DashboardsTest {
   void everyQueryIsRightAndNoneScans(FakeAccess.Copy copy) {
     client.access.copies = _ -> copy;
     assertThat(client.query(QUERIES.get(0))).containsExactly("12000|3606000.00");
-    assertThat(client.query(COUNTRY_BOARD)).hasSize(10).startsWith("C00|180300.00", "C01|180300.00");
+    assertThat(client.query(COUNTRY_BOARD))
+        .hasSize(10)
+        .startsWith("C00|180300.00", "C01|180300.00");
     assertThat(client.query(QUERIES.get(2), "C07", "2027-01-01 09:58:01"))
         .containsExactly("2027-01-01 09:59:00+00|599.00", "2027-01-01 10:00:00+00|600.00");
     assertThat(client.query(MARKET_CHART, "2027-01-01 09:59"))
@@ -62,7 +72,8 @@ class DashboardsTest {
   void aSmallTableCostsOneRequestForEachWorkerInEachEpoch() {
     client.access.copies = _ -> FakeAccess.Copy.NONE;
     client.query(COUNTRY_BOARD);
-    assertThat(client.query("SELECT count(*) FROM country_sales WHERE country > $1", "C17")).containsExactly("2");
+    assertThat(client.query("SELECT count(*) FROM country_sales WHERE country > $1", "C17"))
+        .containsExactly("2");
     assertThat(client.access.pointRequests).isEqualTo(3);
 
     database.ingest("orders", Stream.of("1,2027-01-01,1,1,1,placed,1,1.00,C19"));
@@ -101,7 +112,9 @@ class DashboardsTest {
   @Test
   void aPrefixOrAPageAsksOnlyABandOfShards() {
     client.access.copies = _ -> FakeAccess.Copy.NONE;
-    assertThat(client.query("SELECT country FROM storefront_countries WHERE storefront = 'store-3' ORDER BY country LIMIT 3"))
+    assertThat(
+            client.query(
+                "SELECT country FROM storefront_countries WHERE storefront = 'store-3' ORDER BY country LIMIT 3"))
         .containsExactly("C00", "C01", "C02");
     assertThat(client.query(SELLER_PAGE, "9000")).hasSize(20);
     assertThat(client.access.pointRequests).isEqualTo(32);

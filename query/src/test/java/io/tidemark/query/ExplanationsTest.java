@@ -23,8 +23,7 @@ class ExplanationsTest {
             "  Look up seller_hourly by seller_id; range of hour_start; in key order; filter");
     assertThat(explain("SELECT * FROM seller_revenue ORDER BY revenue DESC LIMIT 3"))
         .containsExactly(
-            "Limit",
-            "  Scan index seller_revenue_revenue_idx in one band; in key order");
+            "Limit", "  Scan index seller_revenue_revenue_idx in one band; in key order");
     assertThat(explain("SELECT count(*) FROM fraud_score WHERE score > 90"))
         .containsExactly(
             "Aggregate, first in each shard",

@@ -1,6 +1,5 @@
 package io.tidemark.query;
 
-import java.util.function.IntPredicate;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /** Shards whose answers come only when a test delivers them, and in any order. */
 final class FakeAccess implements ShardAccess {
@@ -28,6 +28,7 @@ final class FakeAccess implements ShardAccess {
   private final Random random = new Random(1);
   private final List<Runnable> undelivered = new ArrayList<>();
   IntFunction<Copy> copies = _ -> Copy.LOCAL;
+
   /** Without one, even a small table is scanned at its shards. */
   ReadCache cache = new ReadCache(1 << 20);
 
@@ -103,7 +104,11 @@ final class FakeAccess implements ShardAccess {
     if (outage != null) {
       throw outage;
     }
-    byte[] answer = database.requests.read(request, database.shards().get(shard), other -> workerHas.test(other) ? database.shards().get(other) : null);
+    byte[] answer =
+        database.requests.read(
+            request,
+            database.shards().get(shard),
+            other -> workerHas.test(other) ? database.shards().get(other) : null);
     answerBytes += answer.length;
     return answer;
   }

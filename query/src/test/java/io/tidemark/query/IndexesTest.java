@@ -134,7 +134,11 @@ class IndexesTest {
       String column = columns.get(fixed);
       conditions.add(
           pick(random, "%s %s %s", "%3$s %2$s %1$s", "(%s %s %s OR (%1$s = %s AND id > 900))")
-              .formatted(column, pick(random, "<", "<=", ">", ">="), value(random, column), value(random, column)));
+              .formatted(
+                  column,
+                  pick(random, "<", "<=", ">", ">="),
+                  value(random, column),
+                  value(random, column)));
     }
     String where = " WHERE " + String.join(" AND ", conditions);
     String order = String.join(", ", key.subList(random.nextInt(fixed + 1), key.size()));

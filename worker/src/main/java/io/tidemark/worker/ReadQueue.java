@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads that wait for threads of their own, each of which takes the oldest of the small
- * ones, and now and then one that is part of a large scan. Thread-safe. */
+/**
+ * Reads that wait for threads of their own, each of which takes the oldest of the small ones, and
+ * now and then one that is part of a large scan. Thread-safe.
+ */
 final class ReadQueue {
   private static final int MAX_WAITING_PER_LOOP = 256;
 

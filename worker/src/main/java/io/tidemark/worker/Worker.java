@@ -1,6 +1,5 @@
 package io.tidemark.worker;
 
-import io.tidemark.storage.TableDirectory;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -25,6 +24,7 @@ import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.Store;
 import io.tidemark.storage.Stores;
+import io.tidemark.storage.TableDirectory;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import io.tidemark.worker.copies.Copies;

@@ -61,7 +61,11 @@ public final class Checker {
     Queue<Bracket> upcoming = bracket(answers);
     long nowMillis = System.currentTimeMillis();
     Offsets possible = Offsets.dueBy(marketplace.schedule(), nowMillis);
-    Model model = new Model(marketplace, nowMillis);
+    Model model =
+        new Model(
+            marketplace,
+            nowMillis,
+            answers.stream().anyMatch(answer -> answer.query().kind().isDashboard()));
     for (Offsets offsets : epochs.values()) {
       if (!offsets.includes(model.reached()) || !possible.includes(offsets)) {
         verdict.addWrong("epoch " + offsets.epoch() + " has offsets that went back or lie ahead");

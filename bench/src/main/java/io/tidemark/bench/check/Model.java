@@ -1,5 +1,7 @@
 package io.tidemark.bench.check;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.bench.load.Query;
 import io.tidemark.bench.watch.Offsets;
 import io.tidemark.connectors.marketplace.Event;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Marrowgate's tables over a growing prefix of the events, which it generates again. */
 final class Model {
@@ -29,13 +32,14 @@ final class Model {
   private final Sales sellers;
   private final SellerHourly hourly;
   private final FraudScore buyers;
+  private final @Nullable DashboardTables dashboards;
   private Offsets reached;
 
   /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
   long touched;
 
   /** Makes room for the events that are due up to an instant. */
-  Model(Marketplace marketplace, long untilMillis) {
+  Model(Marketplace marketplace, long untilMillis, boolean hasDashboards) {
     this.marketplace = marketplace;
     Marketplace.Population population = marketplace.population();
     long startMillis = marketplace.schedule().startMillis();
@@ -45,6 +49,11 @@ final class Model {
         new SellerHourly(
             population.sellers(), startMillis - Marketplace.MAX_LATENESS_MILLIS, untilMillis);
     buyers = new FraudScore(population.buyers());
+    dashboards =
+        hasDashboards
+            ? new DashboardTables(
+                sellers, startMillis - Marketplace.MAX_LATENESS_MILLIS, untilMillis)
+            : null;
     reached = Offsets.dueBy(marketplace.schedule(), startMillis - 1);
   }
 
@@ -67,7 +76,10 @@ final class Model {
   }
 
   List<ExpectedTable> tables() {
-    return List.of(items, new SellerRevenue(sellers), hourly, TopSellers.of(sellers), buyers);
+    return Stream.concat(
+            Stream.of(items, new SellerRevenue(sellers), hourly, TopSellers.of(sellers), buyers),
+            dashboards == null ? Stream.empty() : dashboards.tables().stream())
+        .toList();
   }
 
   long unitsSold() {
@@ -76,7 +88,8 @@ final class Model {
 
   /** Returns whether the rows, as text, answer the query. */
   boolean agrees(Query query, List<String> rows) {
-    boolean ordered = query.kind() != Query.Kind.BASKET_CHECK;
+    boolean ordered =
+        query.kind() != Query.Kind.BASKET_CHECK && query.kind() != Query.Kind.STOREFRONT_GROUP;
     return answer(query).equals(ordered ? rows : rows.stream().sorted().toList());
   }
 
@@ -97,12 +110,13 @@ final class Model {
               TopSellers.of(sellers).ranking().stream()
                   .limit(LEADERBOARD_ROWS)
                   .map(seller -> seller + "|" + money(sellers.cents(seller)));
+          default -> requireNonNull(dashboards).answer(query);
         };
     return rows.toList();
   }
 
   private String dashboardRow(long[] hour) {
-    String start = WHOLE_SECONDS.format(Instant.ofEpochMilli(hour[1]));
+    String start = time(hour[1]);
     return start + "|" + hour[2] + "|" + money(hour[3]) + "|" + money(sellers.cents((int) hour[0]));
   }
 
@@ -110,7 +124,11 @@ final class Model {
     return IntStream.of(keys).distinct().boxed().flatMap(key -> Stream.ofNullable(table.row(key)));
   }
 
-  private static String money(long cents) {
+  static String time(long millis) {
+    return WHOLE_SECONDS.format(Instant.ofEpochMilli(millis));
+  }
+
+  static String money(long cents) {
     return BigDecimal.valueOf(cents, 2).toPlainString();
   }
 
@@ -150,7 +168,7 @@ final class Model {
         switch (stream) {
           case ORDERS -> applyOrder(event);
           case CARTS -> applyCart(event);
-          case STOCK_MOVES -> event.get(Field.DELTA);
+          case STOCK_MOVES -> applyMove(event);
         };
     items.add(stream, (int) event.get(Field.ITEM_ID), event.get(Field.TS), units);
   }
@@ -163,7 +181,18 @@ final class Model {
     sellers.add(seller, units, cents);
     hourly.add(seller, order.get(Field.TS), units, cents);
     buyers.addOrder((int) order.get(Field.BUYER_ID), units, cents, order.get(Field.COUNTRY));
+    if (dashboards != null && units > 0) {
+      dashboards.addPlaced(order, units * cents);
+    }
     return units;
+  }
+
+  /** Returns the units received. */
+  private long applyMove(Event move) {
+    if (dashboards != null) {
+      dashboards.addMove(move);
+    }
+    return move.get(Field.DELTA);
   }
 
   /** Returns the units put into the cart. */

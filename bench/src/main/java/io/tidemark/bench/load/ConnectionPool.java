@@ -25,12 +25,17 @@ final class ConnectionPool {
   private final Deque<QueryConnection> idle = new ArrayDeque<>();
   private int nextGateway;
 
-  ConnectionPool(EventLoop loop, List<Gateway> gateways, boolean pgjdbc, Runnable onIdle) {
+  ConnectionPool(
+      EventLoop loop,
+      List<Query.Kind> kinds,
+      List<Gateway> gateways,
+      boolean pgjdbc,
+      Runnable onIdle) {
     this.pgjdbc = pgjdbc;
     this.loop = loop;
     this.gateways = gateways;
     this.onIdle = onIdle;
-    for (Query.Kind kind : Query.Kind.values()) {
+    for (Query.Kind kind : kinds) {
       sql.put(kind, Scripts.query(kind.label()));
     }
   }

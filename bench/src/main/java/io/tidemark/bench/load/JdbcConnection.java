@@ -11,6 +11,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,14 +50,14 @@ final class JdbcConnection implements QueryConnection {
     start(
         () -> {
           if (query.prepared()) {
-            try (PreparedStatement statement = open.prepareStatement(text.replace("$1", "?"))) {
-              long[] keys = IntStream.of(query.keys()).asLongStream().toArray();
-              statement.setObject(1, query.kind() == Query.Kind.BASKET_CHECK ? keys : keys[0]);
+            try (PreparedStatement statement =
+                open.prepareStatement(text.replaceAll("\\$\\d", "?"))) {
+              bind(query, statement);
               read(statement.executeQuery(), rows);
             }
           } else {
             try (Statement statement = open.createStatement()) {
-              read(statement.executeQuery(text.replace("$1", query.parameter())), rows);
+              read(statement.executeQuery(query.filledIn(text)), rows);
             }
           }
         },
@@ -101,6 +102,22 @@ final class JdbcConnection implements QueryConnection {
       return null;
     } catch (SQLException e) {
       return e.getSQLState() + " " + e.getMessage();
+    }
+  }
+
+  private static void bind(Query query, PreparedStatement statement) throws SQLException {
+    List<Query.Type> types = query.kind().parameterTypes();
+    for (int i = 0; i < types.size(); i++) {
+      IntStream keys = IntStream.of(query.keys());
+      statement.setObject(
+          i + 1,
+          switch (types.get(i)) {
+            case BIGINT -> (long) query.keys()[i];
+            case BIGINT_ARRAY -> keys.asLongStream().toArray();
+            case TEXT -> query.parameters().get(i);
+            case TEXT_ARRAY -> keys.mapToObj(Query::storefront).toArray(String[]::new);
+            case TIMESTAMPTZ -> OffsetDateTime.parse(query.parameters().get(i));
+          });
     }
   }
 

@@ -4,7 +4,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.tidemark.bench.wire.Gateway;
 import io.tidemark.bench.wire.WireClient;
-import io.tidemark.connectors.marketplace.Marketplace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,12 +23,13 @@ import org.jspecify.annotations.Nullable;
 public final class QueryLoad implements AutoCloseable {
   private static final int QUERIES_PER_THREAD_SECOND = 15_000;
   private static final int SAMPLES_PER_SECOND = 100;
+  private static final int DASHBOARD_SAMPLES_PER_SECOND = 400;
   private static final int OPENED_AT_ONCE = 16;
   private static final List<String> RETRIED_STATES = List.of("53000", "57P03");
   private static final long GRACE_SECONDS = 10;
   private static final String UNANSWERED = "57014 no answer " + GRACE_SECONDS + " s after the end";
 
-  private final Marketplace marketplace;
+  private final Mix mix;
   private final long rate;
   private final Listener listener;
   private final @Nullable Duration retryAfter;
@@ -44,16 +44,10 @@ public final class QueryLoad implements AutoCloseable {
   }
 
   /** Starts to open the connections, spread evenly over the gateways. */
-  public QueryLoad(
-      Marketplace marketplace,
-      List<Gateway> gateways,
-      long rate,
-      Clients clients,
-      long seed,
-      Listener listener) {
+  public QueryLoad(Mix mix, List<Gateway> gateways, Clients clients, long seed, Listener listener) {
     this.listener = listener;
-    this.marketplace = marketplace;
-    this.rate = rate;
+    this.mix = mix;
+    rate = mix.rate();
     retryAfter = clients.retryAfter();
     int connections = clients.connections();
     int threads = Math.clamp(Math.ceilDiv(rate, QUERIES_PER_THREAD_SECOND), 1, connections);
@@ -130,7 +124,7 @@ public final class QueryLoad implements AutoCloseable {
         long first) {
       this.loop = loop;
       this.random = random;
-      pool = new ConnectionPool(loop, gateways, pgjdbc, this::sendDue);
+      pool = new ConnectionPool(loop, mix.kinds(), gateways, pgjdbc, this::sendDue);
       next = first;
     }
 
@@ -142,7 +136,7 @@ public final class QueryLoad implements AutoCloseable {
 
     void giveUp() {
       for (; next < plan.count(); next += senders.size()) {
-        inFlight.put(next, Query.draw(marketplace, random, System.currentTimeMillis()));
+        inFlight.put(next, mix.draw(random, System.currentTimeMillis()));
         end(next, UNANSWERED);
       }
       List.copyOf(inFlight.keySet()).forEach(number -> end(number, UNANSWERED));
@@ -172,14 +166,18 @@ public final class QueryLoad implements AutoCloseable {
     }
 
     private void send(long number, QueryConnection client) {
-      Query query = Query.draw(marketplace, random, System.currentTimeMillis());
+      Query query = mix.draw(random, System.currentTimeMillis());
       inFlight.put(number, query);
       askedAt.put(number, client.gateway());
       attempt(number, query, client);
     }
 
     private void attempt(long number, Query query, QueryConnection client) {
-      List<String> rows = random.nextLong(rate) < SAMPLES_PER_SECOND ? new ArrayList<>() : null;
+      boolean sampled =
+          query.kind().isDashboard()
+              ? random.nextLong(mix.dashboardRate()) < DASHBOARD_SAMPLES_PER_SECOND
+              : random.nextLong(mix.mainRate()) < SAMPLES_PER_SECOND;
+      List<String> rows = sampled ? new ArrayList<>() : null;
       long sentNanos = System.nanoTime();
       client.send(
           query,

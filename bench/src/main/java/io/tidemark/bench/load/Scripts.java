@@ -76,6 +76,13 @@ public final class Scripts {
     return statements(read(MARROWGATE + "views.sql"));
   }
 
+  /** Returns the main job's views, and perhaps those of the dashboards. */
+  public static List<String> views(boolean dashboards) {
+    return dashboards
+        ? statements(read(MARROWGATE + "views.sql") + read(MARROWGATE + "dashboards.sql"))
+        : views();
+  }
+
   /** Returns the sources and then the views. */
   public static List<String> mainJob(String brokers) {
     return Stream.concat(sources(brokers).stream(), views().stream()).toList();
@@ -84,9 +91,10 @@ public final class Scripts {
   /** Returns the query whose comment starts with this name. */
   public static String query(String name) {
     Matcher labelled =
-        Pattern.compile("(?m)^-- " + name + ",[^;]*").matcher(read(MARROWGATE + "queries.sql"));
+        Pattern.compile("(?m)^-- " + name + ",[^;]*")
+            .matcher(read(MARROWGATE + "queries.sql") + read(MARROWGATE + "dashboard-queries.sql"));
     if (!labelled.find()) {
-      throw new IllegalArgumentException("queries.sql has no query " + name);
+      throw new IllegalArgumentException("no example has the query " + name);
     }
     return statements(labelled.group()).getFirst();
   }

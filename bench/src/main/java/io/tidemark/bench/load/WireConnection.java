@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the mix's queries through the benchmark's own client. */
 final class WireConnection implements QueryConnection {
-  private static final int BIGINT = 20;
-  private static final int BIGINT_ARRAY = 1016;
-
   private final WireClient client;
   private final Map<Query.Kind, String> sql;
 
@@ -59,17 +56,20 @@ final class WireConnection implements QueryConnection {
 
   private void write(Query query, ByteBuf out) {
     if (query.prepared()) {
-      Messages.execute(out, query.kind().label(), query.parameter());
+      Messages.execute(out, query.kind().label(), query.parameters());
     } else {
-      Messages.query(out, requireNonNull(sql.get(query.kind())).replace("$1", query.parameter()));
+      Messages.query(out, query.filledIn(requireNonNull(sql.get(query.kind()))));
     }
   }
 
   private void prepare(ByteBuf out) {
     sql.forEach((kind, text) -> {
       if (kind != Query.Kind.LEADERBOARD) {
-        int type = kind == Query.Kind.BASKET_CHECK ? BIGINT_ARRAY : BIGINT;
-        Messages.parse(out, kind.label(), text, type);
+        Messages.parse(
+            out,
+            kind.label(),
+            text,
+            kind.parameterTypes().stream().mapToInt(type -> type.oid).toArray());
       }
     });
     Messages.sync(out);

@@ -1,6 +1,7 @@
 package io.tidemark.bench.marrowgate;
 
 import io.tidemark.bench.load.Clients;
+import io.tidemark.bench.load.Scripts;
 import io.tidemark.connectors.marketplace.Marketplace;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -19,6 +20,13 @@ final class LoadOptions {
 
   @Option(names = "--queries", description = "Queries per second. Default: a fiftieth of the rate.")
   private @Nullable Long queries;
+
+  @Option(
+      names = "--dashboards",
+      paramLabel = "RATE",
+      description =
+          "Adds the dashboards' views, and this many of their queries a second; 8000 at full size.")
+  @Nullable Long dashboards;
 
   @Option(names = "--seconds", description = "How long to measure. Default: 60.")
   int seconds = 60;
@@ -105,6 +113,14 @@ final class LoadOptions {
 
   long queriesPerSecond() {
     return queries != null ? queries : rate / EVENTS_PER_QUERY;
+  }
+
+  long dashboardsPerSecond() {
+    return dashboards == null ? 0 : dashboards;
+  }
+
+  List<String> views() {
+    return Scripts.views(dashboards != null);
   }
 
   Clients clients() {

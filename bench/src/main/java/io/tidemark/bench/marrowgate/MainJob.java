@@ -27,6 +27,7 @@ public final class MainJob {
     require(
         LongStream.of(
                 load.queriesPerSecond(),
+                load.dashboardsPerSecond(),
                 load.warmupSeconds,
                 load.backlog,
                 load.retryMillis,

@@ -86,7 +86,10 @@ final class Report {
   List<String> lines() {
     List<String> lines = new ArrayList<>();
     for (Query.Kind kind : Query.Kind.values()) {
-      lines.add(row(kind.label(), percentiles(outcome.queries().latencies(kind), Report::latency)));
+      if (options.dashboardsPerSecond() > 0 || !kind.isDashboard()) {
+        lines.add(
+            row(kind.label(), percentiles(outcome.queries().latencies(kind), Report::latency)));
+      }
     }
     outcome
         .queries()
@@ -168,7 +171,7 @@ final class Report {
     return format(
         "%d queries/s of %d offered, %d missed, %d refusals; %s clients %s",
         (latencies.getTotalCount() - misses) / options.seconds,
-        options.queriesPerSecond(),
+        options.queriesPerSecond() + options.dashboardsPerSecond(),
         misses,
         outcome.queries().measuredRefusals(),
         options.pgjdbc ? "pgjdbc" : "built-in",

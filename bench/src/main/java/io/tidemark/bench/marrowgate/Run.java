@@ -7,12 +7,14 @@ import io.tidemark.bench.load.EventLoad;
 import io.tidemark.bench.load.EventSupply;
 import io.tidemark.bench.load.ForeignEvents;
 import io.tidemark.bench.load.GeneratedEvents;
+import io.tidemark.bench.load.Mix;
 import io.tidemark.bench.load.QueryLoad;
 import io.tidemark.bench.load.QueryResults;
 import io.tidemark.bench.load.Scripts;
 import io.tidemark.bench.watch.Auditor;
 import io.tidemark.bench.watch.EpochWatcher;
 import io.tidemark.bench.watch.Offsets;
+import io.tidemark.bench.watch.PageEnds;
 import io.tidemark.bench.watch.Sighting;
 import io.tidemark.bench.wire.Gateway;
 import io.tidemark.connectors.marketplace.EventStream;
@@ -70,7 +72,7 @@ final class Run {
     if (!options.generator && !options.beside) {
       execute(Scripts.sources(testbed.brokers()));
       if (options.backlog == 0) {
-        execute(Scripts.views());
+        execute(options.views());
       }
     }
     long startMillis =
@@ -117,7 +119,7 @@ final class Run {
     execute(Scripts.generatedSources(options.seed, marketplace));
     // Otherwise each view would first have to catch up, which at some rates it never does.
     Scripts.alterSources(gateways.getFirst(), "PAUSE");
-    execute(Scripts.views());
+    execute(options.views());
     Scripts.alterSources(gateways.getFirst(), "RESUME");
     return new GeneratedEvents(gateways.getFirst(), marketplace.schedule());
   }
@@ -129,7 +131,7 @@ final class Run {
     }
     long startMillis = System.currentTimeMillis();
     Offsets backlog = Offsets.dueBy(schedule, startMillis);
-    execute(Scripts.views());
+    execute(options.views());
     if (watcher.awaitIncluding(backlog, STANDSTILL)) {
       double seconds = (System.currentTimeMillis() - startMillis) / 1e3;
       System.out.println(
@@ -146,11 +148,17 @@ final class Run {
     long endMillis;
     Scenario.Told told;
     try (auditor;
+        PageEnds pages = options.dashboardsPerSecond() > 0 ? new PageEnds(gateways) : null;
         QueryLoad queries =
             new QueryLoad(
-                marketplace,
+                pages == null
+                    ? Mix.main(marketplace, options.queriesPerSecond())
+                    : new Mix(
+                        marketplace,
+                        options.queriesPerSecond(),
+                        options.dashboardsPerSecond(),
+                        pages::of),
                 gateways,
-                options.queriesPerSecond(),
                 options.clients(),
                 options.beside ? new SecureRandom().nextLong() : options.seed,
                 scenario::queryEnded)) {

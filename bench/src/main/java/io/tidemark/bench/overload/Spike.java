@@ -2,6 +2,7 @@ package io.tidemark.bench.overload;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.bench.load.Mix;
 import io.tidemark.bench.load.QueryLoad;
 import io.tidemark.bench.marrowgate.Scenario;
 import io.tidemark.bench.watch.Auditor;
@@ -42,9 +43,8 @@ final class Spike implements Trouble {
     normalRate = job.queriesPerSecond();
     load =
         new QueryLoad(
-            job.marketplace(),
+            Mix.main(job.marketplace(), (FACTOR - 1) * normalRate),
             job.gateways(),
-            (FACTOR - 1) * normalRate,
             job.clients(),
             new SecureRandom().nextLong(),
             stage.queries());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.bench.backlog.Digest;
 import io.tidemark.bench.backlog.Positive;
 import io.tidemark.bench.backlog.Rows;
+import io.tidemark.bench.load.Scripts;
 import io.tidemark.bench.marrowgate.Testbed;
 import io.tidemark.bench.marrowgate.TestbedOptions;
 import io.tidemark.bench.wire.Gateway;
@@ -17,6 +18,7 @@ import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +36,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "queries",
     description =
-        "Times each shape of query with pgbench, on the main job's views and on PostgreSQL with the"
+        "Times each shape of query with pgbench, on Marrowgate's views and on PostgreSQL with the"
             + " same rows and CPUs, and compares their answers. It needs --engine-cores.",
     footer = "Exits with 1 if an answer differed.",
     sortOptions = false)
@@ -72,6 +74,12 @@ public final class QueriesCommand implements Callable<Integer> {
       description = "Runs on each server, in turn. Default: 1.")
   private long repeats = 1;
 
+  @Option(
+      names = "--unshared",
+      description =
+          "Adds a column that differs in each run, so that no result is shared. Large shapes always have it.")
+  private boolean unshared;
+
   @Option(names = "--seed", description = "Default: a new one.")
   private long seed = new SecureRandom().nextLong(Long.MAX_VALUE);
 
@@ -80,7 +88,7 @@ public final class QueriesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    List<String> known = Shape.all().stream().map(Shape::name).toList();
+    List<String> known = Shape.all(Instant.EPOCH, 1).stream().map(Shape::name).toList();
     require(known.containsAll(names), "--shapes takes " + String.join(",", known));
     require(keys <= Population.MAX_KEYS, "--keys can be at most " + Population.MAX_KEYS);
     try (Testbed testbed = new Testbed(where.withoutKafka())) {
@@ -118,7 +126,16 @@ public final class QueriesCommand implements Callable<Integer> {
           "Tidemark",
           "PostgreSQL",
           "ratio");
-      for (Shape shape : Shape.all()) {
+      Instant end =
+          Instant.ofEpochSecond(
+              Long.parseLong(
+                  Scripts.value(
+                      oracle,
+                      "SELECT extract(epoch FROM max(minute_start))::bigint FROM country_minutes")));
+      String units =
+          "SELECT coalesce(min(units), 1) FROM (SELECT units FROM seller_revenue ORDER BY 1 DESC LIMIT 1000) AS top";
+      for (Shape listed : Shape.all(end, Long.parseLong(Scripts.value(oracle, units)))) {
+        Shape shape = unshared && listed.small() ? listed.unshared() : listed;
         if (names.isEmpty() || names.contains(shape.name())) {
           allRight &= agree(shape, tidemark, oracle);
           Path script = testbed.dir().resolve(shape.name() + ".sql");

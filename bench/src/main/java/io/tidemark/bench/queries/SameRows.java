@@ -19,7 +19,10 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyOut;
 
-/** Fills the main job's views, stops their sources, and gives PostgreSQL the same rows. */
+/**
+ * Fills the views of the main job and the dashboards, stops their sources, and gives PostgreSQL the
+ * same rows.
+ */
 final class SameRows {
   private static final int PARTITIONS = 64;
   private static final Duration PATIENCE = Duration.ofMinutes(5);
@@ -30,7 +33,12 @@ final class SameRows {
           "seller_revenue", "seller_id",
           "seller_hourly", "seller_id, hour_start",
           "top_sellers", "seller_id",
-          "fraud_score", "buyer_id");
+          "fraud_score", "buyer_id",
+          "market_totals", "orders",
+          "country_sales", "country",
+          "country_minutes", "country, minute_start",
+          "storefront_countries", "storefront, country",
+          "warehouse_traffic", "warehouse_id");
 
   private SameRows() {}
 
@@ -47,7 +55,7 @@ final class SameRows {
         statement.execute(sql);
       }
       Scripts.alterSources(gateway, "PAUSE");
-      for (String sql : Scripts.views()) {
+      for (String sql : Scripts.views(true)) {
         statement.execute(sql);
       }
       Scripts.alterSources(gateway, "RESUME");
@@ -72,6 +80,11 @@ final class SameRows {
         }
         System.out.printf("%s has %,d rows%n", name, to.endCopy());
         statement.execute("ALTER TABLE %s ADD PRIMARY KEY (%s)".formatted(name, table.getValue()));
+      }
+      for (String sql : Scripts.views(true)) {
+        if (sql.startsWith("CREATE INDEX")) {
+          statement.execute(sql);
+        }
       }
       statement.execute("VACUUM (FREEZE, ANALYZE)");
       statement.execute("CHECKPOINT");

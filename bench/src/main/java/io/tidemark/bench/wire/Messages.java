@@ -37,21 +37,27 @@ public final class Messages {
     end(out, start);
   }
 
-  /** Prepares a statement with one parameter. A {@link #sync} must follow. */
-  public static void parse(ByteBuf out, String name, String sql, int parameterType) {
+  /** Prepares a statement. A {@link #sync} must follow. */
+  public static void parse(ByteBuf out, String name, String sql, int[] parameterTypes) {
     int start = begin(out, 'P');
     string(out, name);
     string(out, sql);
-    end(out.writeShort(1).writeInt(parameterType), start);
+    out.writeShort(parameterTypes.length);
+    for (int type : parameterTypes) {
+      out.writeInt(type);
+    }
+    end(out, start);
   }
 
-  /** Runs a prepared statement with one parameter. */
-  public static void execute(ByteBuf out, String name, String parameter) {
+  /** Runs a prepared statement. */
+  public static void execute(ByteBuf out, String name, List<String> parameters) {
     int start = begin(out, 'B');
     string(out, "");
     string(out, name);
-    out.writeShort(0).writeShort(1).writeInt(parameter.length());
-    out.writeCharSequence(parameter, StandardCharsets.US_ASCII);
+    out.writeShort(0).writeShort(parameters.size());
+    for (String parameter : parameters) {
+      out.writeInt(parameter.length()).writeCharSequence(parameter, StandardCharsets.US_ASCII);
+    }
     end(out.writeShort(0), start);
     start = begin(out, 'E');
     string(out, "");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.bench.load.Answer;
 import io.tidemark.bench.load.Clients;
 import io.tidemark.bench.load.EventJson;
+import io.tidemark.bench.load.Mix;
 import io.tidemark.bench.load.Query;
 import io.tidemark.bench.load.QueryLoad;
 import io.tidemark.bench.load.Scripts;
@@ -70,7 +71,7 @@ class CheckerTest {
         insertEvents(stream, partition, OFFSETS.of(stream)[partition]);
       }
     }
-    for (String view : Scripts.views()) {
+    for (String view : Scripts.views(true)) {
       execute(view.replace("MATERIALIZED VIEW", "TABLE"));
     }
   }
@@ -88,16 +89,15 @@ class CheckerTest {
     try (EpochWatcher watcher = new EpochWatcher(List.of(gateway), PARTITIONS);
         QueryLoad load =
             new QueryLoad(
-                MARKETPLACE,
+                new Mix(MARKETPLACE, 100, 300, page -> 10 * page),
                 List.of(gateway),
-                200,
                 new Clients(3, null, false),
                 1,
                 (_, _, _) -> {})) {
       assertThat(watcher.awaitIncluding(OFFSETS, Duration.ofMinutes(1))).isTrue();
       load.start(Duration.ZERO, Duration.ofSeconds(2));
       load.finish();
-      assertThat(load.results().latencies().getTotalCount()).isEqualTo(400);
+      assertThat(load.results().latencies().getTotalCount()).isEqualTo(800);
       assertThat(load.results().misses()).isEmpty();
       answers = load.results().samples();
       long endNanos = System.nanoTime();
@@ -118,7 +118,7 @@ class CheckerTest {
 
   @Test
   void aChangeToAnyColumnOfAnyTableIsCaught() throws SQLException {
-    for (ExpectedTable table : new Model(MARKETPLACE, SCHEDULE.startMillis()).tables()) {
+    for (ExpectedTable table : new Model(MARKETPLACE, SCHEDULE.startMillis(), false).tables()) {
       for (ExpectedTable.Heading heading : table.headings()) {
         String step =
             switch (heading.unit()) {
@@ -166,7 +166,7 @@ class CheckerTest {
   @Test
   void anAnswerFromBeforeTheLastEpochSeenIsWrong() throws SQLException {
     Query leaderboard = new Query(Query.Kind.LEADERBOARD, new int[0], false);
-    Model model = new Model(MARKETPLACE, SCHEDULE.startMillis());
+    Model model = new Model(MARKETPLACE, SCHEDULE.startMillis(), false);
     model.advance(offsetsAt(1, 10));
     List<String> old = model.answer(leaderboard);
     List<Sighting> sightings =

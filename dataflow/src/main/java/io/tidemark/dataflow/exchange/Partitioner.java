@@ -3,11 +3,11 @@ package io.tidemark.dataflow.exchange;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.graph.Placement;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.codec.Field;
 import io.tidemark.types.codec.Hashing;
 import io.tidemark.types.codec.KeyCodec;
-import io.tidemark.types.BytesVector;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,8 @@ public abstract sealed class Partitioner {
   public static Partitioner toBandStart(Placement.Banded band, List<Field> key, int shardCount) {
     if (band.bandKeyLength() == 0) {
       // Indexes with neighbouring ids get neighbouring bands.
-      return new Fixed((int) ((long) band.seed() * Placement.Banded.width(shardCount) % shardCount));
+      return new Fixed(
+          (int) ((long) band.seed() * Placement.Banded.width(shardCount) % shardCount));
     }
     return byPrefix(key.stream().limit(band.bandKeyLength()).map(Field::type).toList(), shardCount);
   }

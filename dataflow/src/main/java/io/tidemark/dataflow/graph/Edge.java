@@ -45,7 +45,11 @@ public record Edge(Origin origin, Traits atOrigin, Pipeline pipeline) {
           atOrigin
               .placement()
               .equals(new Placement.ByColumns(columns.stream().map(pipeline::originOf).toList()));
-      case Placement.Scattered _, Placement.Everywhere _, Placement.Funnelled _, Placement.Banded _ -> false;
+      case Placement.Scattered _,
+          Placement.Everywhere _,
+          Placement.Funnelled _,
+          Placement.Banded _ ->
+          false;
       case Placement.Unmoved _ -> true;
     };
   }

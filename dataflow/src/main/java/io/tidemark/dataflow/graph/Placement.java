@@ -24,7 +24,8 @@ public sealed interface Placement {
    * asks only those shards, however many there are in all, and they share the work for those keys.
    *
    * @param bandKeyLength how many of the key's columns pick the band
-   * @param shardKeyLength how many pick the shard in it, which for whole rows is more than there are
+   * @param shardKeyLength how many pick the shard in it, which for whole rows is more than there
+   *     are
    * @param seed picks the band if no columns do
    */
   record Banded(int bandKeyLength, int shardKeyLength, int seed) implements Placement {

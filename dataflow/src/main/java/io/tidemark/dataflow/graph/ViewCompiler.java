@@ -94,7 +94,9 @@ final class ViewCompiler {
     Placement placement = ShardKeys.ofGroups(view, rows, keys);
     Node.Grouping stored =
         new Node.Grouping(
-            placement instanceof Placement.ByColumns(List<Integer> columns) ? gathered(rows, columns) : new Input(rows, placement),
+            placement instanceof Placement.ByColumns(List<Integer> columns)
+                ? gathered(rows, columns)
+                : new Input(rows, placement),
             grouping.spec(),
             new TableId(view.id(), ViewGraph.STORED_PART, keys.size() > 1),
             grouping.firstSidePart());

@@ -2,8 +2,6 @@ package io.tidemark.dataflow.lane;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.types.codec.Field;
-import io.tidemark.plan.SortKey;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.exchange.BlockReader;
 import io.tidemark.dataflow.exchange.Destination;
@@ -20,9 +18,11 @@ import io.tidemark.dataflow.graph.Schedule;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.Rack;
 import io.tidemark.dataflow.scratch.ScratchBudget;
+import io.tidemark.plan.SortKey;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.codec.Field;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.layout;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.graph.Placement;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
@@ -9,6 +8,7 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A relation with no known unique key. The stored key is the whole row, starting with the columns

@@ -1,8 +1,7 @@
 package io.tidemark.dataflow.layout;
 
-import io.tidemark.dataflow.graph.Placement;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.graph.Placement;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Relation;
 import io.tidemark.storage.TableId;
@@ -12,6 +11,7 @@ import io.tidemark.types.InvariantViolation;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A view whose table is its aggregate's state. What lies above the aggregate runs at each read. */
 record GroupedLayout(Relation relation, Node.Grouping grouping, Pipeline output)

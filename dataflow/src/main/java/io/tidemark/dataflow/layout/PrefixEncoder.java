@@ -1,9 +1,8 @@
 package io.tidemark.dataflow.layout;
 
-import io.tidemark.dataflow.graph.Placement;
 import io.tidemark.dataflow.exchange.Partitioner;
+import io.tidemark.dataflow.graph.Placement;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.Field;
 import io.tidemark.types.codec.KeyCodec;
@@ -34,7 +33,6 @@ final class PrefixEncoder implements KeyEncoder {
   public int[] encode(Vector[] columns, int rowCount, BytesVector keys) {
     keys.clear();
     codec.encode(columns, null, rowCount, keys);
-    return partitioner == null ? new int[rowCount]
-        : partitioner.shardsOf(keys);
+    return partitioner == null ? new int[rowCount] : partitioner.shardsOf(keys);
   }
 }

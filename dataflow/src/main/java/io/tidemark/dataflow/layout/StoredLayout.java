@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.layout;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.graph.Input;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.graph.Placement;
@@ -19,6 +18,7 @@ import io.tidemark.types.RelationId;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the rows of a view, a user's table or an upsert source are stored. It is immutable, and the

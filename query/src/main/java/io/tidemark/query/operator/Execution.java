@@ -1,11 +1,11 @@
 package io.tidemark.query.operator;
 
-import io.tidemark.query.ShardAccess;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Expr;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.QueryMemory;
+import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;

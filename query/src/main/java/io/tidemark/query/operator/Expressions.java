@@ -28,7 +28,8 @@ public final class Expressions {
 
   /** Returns whether any of the expressions depends on the epoch's number or time. */
   public static boolean useEpoch(Stream<Expr> expressions) {
-    return leaves(expressions, Expr.Call.class).anyMatch(call -> List.of("now", "current_epoch").contains(call.function()));
+    return leaves(expressions, Expr.Call.class)
+        .anyMatch(call -> List.of("now", "current_epoch").contains(call.function()));
   }
 
   public static boolean isConstant(Expr expr) {

@@ -1,6 +1,5 @@
 package io.tidemark.query.planning;
 
-import io.tidemark.query.read.MergedRead;
 import static io.tidemark.query.planning.KeySpans.storedColumn;
 
 import io.tidemark.dataflow.layout.StoredLayout;
@@ -11,6 +10,7 @@ import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.read.KeyPart;
 import io.tidemark.query.read.KeySpan;
 import io.tidemark.query.read.Lookup;
+import io.tidemark.query.read.MergedRead;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -89,8 +89,10 @@ record KeyAccess(
     }
     boolean oneKey =
         parts.stream()
-            .allMatch(part -> part instanceof KeyPart.Null ||
-                (part instanceof KeyPart.Constants(List<Expr> values) && values.size() == 1));
+            .allMatch(part ->
+                part instanceof KeyPart.Null
+                    || (part instanceof KeyPart.Constants(List<Expr> values)
+                        && values.size() == 1));
     KeySpan span = KeySpans.of(chain, parts.size(), oneKey ? sort : null);
     return Optional.of(new KeyAccess(chain, parts, span, used, remaining));
   }
@@ -158,7 +160,8 @@ record KeyAccess(
           storedColumn(arguments.get(0))
               .filter(_ -> Expressions.isConstant(arguments.get(1)))
               .map(column -> new Match(column, new KeyPart.Elements(arguments.get(1))));
-      case "is null" -> storedColumn(arguments.getFirst()).map(column -> new Match(column, new KeyPart.Null()));
+      case "is null" ->
+          storedColumn(arguments.getFirst()).map(column -> new Match(column, new KeyPart.Null()));
       case "or" -> matchAlternatives(condition);
       default -> Optional.empty();
     };

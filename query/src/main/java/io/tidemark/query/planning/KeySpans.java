@@ -1,7 +1,5 @@
 package io.tidemark.query.planning;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.SortKey;
@@ -10,8 +8,10 @@ import io.tidemark.query.read.KeySpan;
 import io.tidemark.query.read.KeyValues;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.codec.Field;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a chain's conditions and a query's order say about one layout's keys. */
@@ -33,7 +33,8 @@ final class KeySpans {
     for (int position = 0; position < key.size() && chain.layout().table().ordered(); position++) {
       KeySpan.Bounds bounds = bounds(chain, position);
       if (bounds != null) {
-        return new KeySpan(IntStream.range(0, position).mapToObj(i -> key.get(i).at(i)).toList(), bounds, null);
+        return new KeySpan(
+            IntStream.range(0, position).mapToObj(i -> key.get(i).at(i)).toList(), bounds, null);
       }
     }
     return KeySpan.ALL;
@@ -72,7 +73,8 @@ final class KeySpans {
   private static KeySpan.@Nullable Bound bound(
       List<Expr> conditions, Field column, String operator, String mirrored) {
     for (Expr condition : conditions) {
-      KeySpan.Bound common = commonBound(condition.operands("or").toList(), column, operator, mirrored);
+      KeySpan.Bound common =
+          commonBound(condition.operands("or").toList(), column, operator, mirrored);
       if (common != null) {
         return common;
       }

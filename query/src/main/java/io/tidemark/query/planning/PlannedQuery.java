@@ -1,6 +1,5 @@
 package io.tidemark.query.planning;
 
-import io.tidemark.query.ShardAccess;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
@@ -9,6 +8,7 @@ import io.tidemark.query.Cursor;
 import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.QueryMemory;
+import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Execution;
 import io.tidemark.query.operator.RowSource;

@@ -1,7 +1,5 @@
 package io.tidemark.query.planning;
 
-import io.tidemark.query.read.AdaptiveScan;
-import java.util.function.UnaryOperator;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
@@ -14,12 +12,14 @@ import io.tidemark.query.operator.RowWindow;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.query.operator.Values;
 import io.tidemark.query.operator.VirtualRows;
+import io.tidemark.query.read.AdaptiveScan;
 import io.tidemark.query.read.Fragment;
 import io.tidemark.query.read.ShardScan;
 import io.tidemark.types.SqlException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how one query reads each relation, and what runs next to the data. */
@@ -76,27 +76,36 @@ final class Planner {
     Rel.Sort sort = rel instanceof Rel.Sort found ? found : null;
     KeyAccess lookUp = KeyAccess.find(chain, sort).orElse(null);
     if (lookUp != null) {
-      Rel.Unary rest =
-          sort != null && lookUp.span().cut() != null
-              ? withoutOrder(sort)
-              : rel;
+      Rel.Unary rest = sort != null && lookUp.span().cut() != null ? withoutOrder(sort) : rel;
       return trace.operator(label(rest), () -> Steps.over(rest, needed, lookUp.plan(read, trace)));
     }
     ScanAccess access = ScanAccess.best(chain, sort);
     if (sort != null && access.span().cut() != null) {
       Rel.Unary limit = withoutOrder(sort);
-      return trace.operator(label(limit), () -> Steps.over(limit, needed, inKeyOrder(access, read)));
+      return trace.operator(
+          label(limit), () -> Steps.over(limit, needed, inKeyOrder(access, read)));
     }
     UnaryOperator<RowSource.Factory> whole = rows -> Steps.over(rel, needed, rows);
     if (rel instanceof Rel.Aggregate aggregate) {
       return trace.operator(
           label(rel) + ", first in each shard",
-          () -> adaptive(access, read, whole, Steps.group(aggregate, Grouper.Role.FINAL, scan(access, aggregate, new BitSet()))));
+          () ->
+              adaptive(
+                  access,
+                  read,
+                  whole,
+                  Steps.group(
+                      aggregate, Grouper.Role.FINAL, scan(access, aggregate, new BitSet()))));
     }
     Rel thinned = thinned(rel);
     return trace.operator(
         label(rel) + (thinned == null ? "" : ", first in each shard"),
-        () -> adaptive(access, read, whole, whole.apply(scan(access, thinned == null ? rel.input() : thinned, read))));
+        () ->
+            adaptive(
+                access,
+                read,
+                whole,
+                whole.apply(scan(access, thinned == null ? rel.input() : thinned, read))));
   }
 
   private static Rel.Sort withoutOrder(Rel.Sort sort) {
@@ -106,12 +115,16 @@ final class Planner {
   private RowSource.Factory inKeyOrder(ScanAccess access, BitSet needed) {
     Chain chain = access.chain();
     trace.scan(chain, access.span());
-    return new KeyAccess(chain, List.of(), access.span(), List.of(), chain.storedConditions()).read(needed);
+    return new KeyAccess(chain, List.of(), access.span(), List.of(), chain.storedConditions())
+        .read(needed);
   }
 
   /** Plans a scan that runs the chain and what is above it here, if it finds few rows. */
   private static RowSource.Factory adaptive(
-      ScanAccess access, BitSet read, UnaryOperator<RowSource.Factory> above, RowSource.Factory atShards) {
+      ScanAccess access,
+      BitSet read,
+      UnaryOperator<RowSource.Factory> above,
+      RowSource.Factory atShards) {
     Chain chain = access.chain();
     AdaptiveScan.Plan plan =
         new AdaptiveScan.Plan(

@@ -10,11 +10,15 @@ record ScanAccess(Chain chain, KeySpan span) {
   static ScanAccess best(Chain chain, Rel.@Nullable Sort sort) {
     // Merging shards' rows pays only if it stops early.
     Rel.Sort limited = sort == null || sort.limit() == null ? null : sort;
-    ScanAccess chosen = chain
-        .variants()
-        .map(variant -> new ScanAccess(variant, KeySpans.of(variant, 0, limited)))
-        .reduce((best, next) -> KeySpans.merit(next.span) > KeySpans.merit(best.span) ? next : best)
-        .orElseThrow();
-    return KeySpans.merit(chosen.span) > 0 ? chosen : new ScanAccess(chain, KeySpans.skipping(chain));
+    ScanAccess chosen =
+        chain
+            .variants()
+            .map(variant -> new ScanAccess(variant, KeySpans.of(variant, 0, limited)))
+            .reduce(
+                (best, next) -> KeySpans.merit(next.span) > KeySpans.merit(best.span) ? next : best)
+            .orElseThrow();
+    return KeySpans.merit(chosen.span) > 0
+        ? chosen
+        : new ScanAccess(chain, KeySpans.skipping(chain));
   }
 }

@@ -62,7 +62,11 @@ final class Sharing {
   Sharing(Rel plan, List<StoredLayout> layouts, boolean scans) {
     this.scans = scans;
     shape = Shape.whole(plan.types());
-    tables = layouts.stream().map(layout -> new Table(layout.table(), layout.isSingleton())).distinct().toList();
+    tables =
+        layouts.stream()
+            .map(layout -> new Table(layout.table(), layout.isSingleton()))
+            .distinct()
+            .toList();
     List<Expr> expressions = Rels.expressions(plan);
     usesEpoch = Expressions.useEpoch(expressions.stream());
     List<Expr.Parameter> used = Expressions.parameters(expressions.stream());
@@ -78,7 +82,8 @@ final class Sharing {
     long since = usesEpoch ? context.epoch() : 0;
     for (Table table : tables) {
       since =
-          Math.max(since, context.shards().unchangedSince(table.id, table.singleton, context.epoch()));
+          Math.max(
+              since, context.shards().unchangedSince(table.id, table.singleton, context.epoch()));
     }
     Object question = questionOf(context);
     if (cache.get(question, since) instanceof SharedResult result) {
@@ -165,7 +170,8 @@ final class Sharing {
             COPIES_OF_ROWS * rows.sizeBytes()
                 + (long) BYTES_PER_COLUMN * shape.types().size()
                 + (question instanceof Question asked ? asked.parameters.capacity() : 0);
-        cache.put(question, since, new SharedResult(rows.batch(), new ConcurrentHashMap<>(2)), bytes);
+        cache.put(
+            question, since, new SharedResult(rows.batch(), new ConcurrentHashMap<>(2)), bytes);
         rows = null;
       }
       return step;

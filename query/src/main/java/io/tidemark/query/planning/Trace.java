@@ -1,9 +1,9 @@
 package io.tidemark.query.planning;
 
-import io.tidemark.plan.Relation;
-import io.tidemark.query.read.KeyPart;
 import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.plan.Relation;
 import io.tidemark.query.operator.RowSource;
+import io.tidemark.query.read.KeyPart;
 import io.tidemark.query.read.KeySpan;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
@@ -46,8 +46,7 @@ final class Trace {
   void scan(Chain chain, KeySpan span) {
     scans = true;
     read(
-        "Scan %s in %s"
-            .formatted(nameOf(chain), shardsOf(chain.layout())),
+        "Scan %s in %s".formatted(nameOf(chain), shardsOf(chain.layout())),
         chain,
         span,
         !chain.storedConditions().isEmpty());
@@ -63,7 +62,9 @@ final class Trace {
     return layouts;
   }
 
-  /** Returns whether a result depends on stored rows alone, and costs more than finding it again. */
+  /**
+   * Returns whether a result depends on stored rows alone, and costs more than finding it again.
+   */
   boolean isWorthSharing() {
     return !readsSystemTable && (scans || readsPrefix);
   }

@@ -1,6 +1,5 @@
 package io.tidemark.query.read;
 
-import java.util.BitSet;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.layout.KeyEncoder;
@@ -13,6 +12,7 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,10 @@ final class KeyList {
 
   KeyList(Execution execution, StoredLayout layout, List<KeyPart> parts) {
     List<SqlType> types =
-        layout.keyColumns().stream().limit(parts.size()).map(layout.relation().types()::get).toList();
+        layout.keyColumns().stream()
+            .limit(parts.size())
+            .map(layout.relation().types()::get)
+            .toList();
     this.execution = execution;
     this.layout = layout;
     this.parts = new KeyValues[parts.size()];
@@ -58,14 +61,18 @@ final class KeyList {
     }
     int[] shards = encoder().encode(columns, count, keys);
     int spread = layout.spreadOf(parts.length, shardCount);
-    BitSet holders = spread == shardCount && spread > 1 ? execution.context().shards().shardsWith(layout.table()) : null;
+    BitSet holders =
+        spread == shardCount && spread > 1
+            ? execution.context().shards().shardsWith(layout.table())
+            : null;
     sorted = Scratch.atLeast(sorted, count * spread);
     if (count > 1) {
       seen.clear();
     }
     for (int row = 0, distinct = 0; row < count; row++) {
       if (!matchesNothing(row)
-          && (count == 1 || seen.intern(keys.data, keys.starts[row], keys.lengths[row]) == distinct)) {
+          && (count == 1
+              || seen.intern(keys.data, keys.starts[row], keys.lengths[row]) == distinct)) {
         distinct++;
         for (int i = 0; i < spread; i++) {
           int shard = (shards[row] + i) % shardCount;

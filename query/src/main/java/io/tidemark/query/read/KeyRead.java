@@ -1,16 +1,15 @@
 package io.tidemark.query.read;
 
-import io.tidemark.storage.StorageFailure;
-import io.tidemark.storage.NotInMemory;
-import io.tidemark.storage.EpochGone;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
+import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.NotInMemory;
 import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.RelationId;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.tidemark.query.read;
 
-import java.util.List;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.types.codec.Field;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

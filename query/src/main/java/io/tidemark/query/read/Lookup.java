@@ -11,17 +11,12 @@ import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
-import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.KeyRange;
-import io.tidemark.storage.NotInMemory;
 import io.tidemark.storage.ShardReader;
-import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.SqlType;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +118,9 @@ public final class Lookup implements RowSource {
   private void read(int shard, KeyRead read) {
     ShardAccess shards = execution.context().shards();
     ShardReader local = shards.local(shard);
-    if (local == null || !KeyRead.tryInPlace(keys, values, () -> remember(shard, read.run(local, keys, values)))) {
+    if (local == null
+        || !KeyRead.tryInPlace(
+            keys, values, () -> remember(shard, read.run(local, keys, values)))) {
       inFlight.add(new PendingRead(shard, shards.read(shard, read.encode(), false)));
     }
   }
@@ -133,5 +130,4 @@ public final class Lookup implements RowSource {
       unfinished.add(new Unfinished(shard, rest));
     }
   }
-
 }

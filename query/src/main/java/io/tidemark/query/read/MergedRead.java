@@ -16,7 +16,6 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.RowOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -191,7 +190,9 @@ public final class MergedRead implements RowSource {
         && KeyRead.tryInPlace(
             stream.keys,
             stream.values,
-            () -> local.scan(layout.table(), range, after, stream.chunkRows, stream.keys, stream.values))) {
+            () ->
+                local.scan(
+                    layout.table(), range, after, stream.chunkRows, stream.keys, stream.values))) {
       filled(stream);
       return;
     }

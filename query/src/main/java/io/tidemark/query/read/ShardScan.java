@@ -1,9 +1,6 @@
 package io.tidemark.query.read;
 
-import java.util.concurrent.CompletableFuture;
 import io.tidemark.dataflow.layout.StoredLayout;
-import io.tidemark.dataflow.Dataflow;
-import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Execution;
@@ -20,6 +17,7 @@ import io.tidemark.types.codec.RowCodec;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**

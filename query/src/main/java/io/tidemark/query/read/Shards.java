@@ -37,7 +37,8 @@ final class Shards {
   static List<int[]> byWorker(ShardAccess access, BitSet shards) {
     Map<Object, IntStream.Builder> groups = new LinkedHashMap<>();
     shards.stream()
-        .forEach(shard -> groups.computeIfAbsent(access.workerOf(shard), _ -> IntStream.builder()).add(shard));
+        .forEach(shard ->
+            groups.computeIfAbsent(access.workerOf(shard), _ -> IntStream.builder()).add(shard));
     return groups.values().stream().map(group -> group.build().toArray()).toList();
   }
 }

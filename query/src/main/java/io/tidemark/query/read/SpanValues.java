@@ -1,6 +1,5 @@
 package io.tidemark.query.read;
 
-import io.tidemark.types.codec.RowOrder;
 import io.tidemark.query.operator.Execution;
 import io.tidemark.query.operator.RowWindow;
 import io.tidemark.storage.KeyRange;
@@ -8,6 +7,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.Field;
 import io.tidemark.types.codec.KeyCodec;
+import io.tidemark.types.codec.RowOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -50,8 +50,7 @@ final class SpanValues {
       return bound == null
           ? null
           : new End(
-              new KeyValues(
-                  execution, new KeyPart.Constants(bound.values()), column.type()),
+              new KeyValues(execution, new KeyPart.Constants(bound.values()), column.type()),
               new KeyCodec(List.of(column.at(0))),
               bound.inclusive());
     }
@@ -71,7 +70,10 @@ final class SpanValues {
         if (value.values().isNull(row)) {
           return null;
         }
-        chosen = sign * Integer.signum(RowOrder.compareBytes(keys, row, keys, chosen)) > 0 ? row : chosen;
+        chosen =
+            sign * Integer.signum(RowOrder.compareBytes(keys, row, keys, chosen)) > 0
+                ? row
+                : chosen;
       }
       return after ? KeyRange.prefixed(keys.bytes(chosen)).to() : keys.bytes(chosen);
     }

@@ -5,11 +5,8 @@ import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.runtime.Codec;
-import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.KeyRange;
-import io.tidemark.storage.NotInMemory;
 import io.tidemark.storage.ShardReader;
-import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Field;
@@ -121,7 +118,8 @@ public record Sweep(TableId table, List<Field> skipped, KeyRange range) {
   }
 
   private boolean readInPlace(int shard, @Nullable ShardReader reader, Found found) {
-    return reader != null && KeyRead.tryInPlace(found.keys, found.values, () -> read(shard, reader, found));
+    return reader != null
+        && KeyRead.tryInPlace(found.keys, found.values, () -> read(shard, reader, found));
   }
 
   private void read(int shard, ShardReader reader, Found found) {

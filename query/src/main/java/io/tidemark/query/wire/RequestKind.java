@@ -1,8 +1,8 @@
 package io.tidemark.query.wire;
 
-import java.util.List;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.List;
 
 /** The first field of a request for a shard. */
 public enum RequestKind {

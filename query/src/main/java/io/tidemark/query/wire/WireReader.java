@@ -1,11 +1,11 @@
 package io.tidemark.query.wire;
 
-import io.tidemark.types.RelationId;
-import io.tidemark.storage.TableId;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
 import java.util.Objects;

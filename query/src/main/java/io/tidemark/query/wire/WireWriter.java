@@ -1,8 +1,8 @@
 package io.tidemark.query.wire;
 
-import io.tidemark.storage.TableId;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
@@ -34,7 +34,9 @@ public final class WireWriter {
   }
 
   public WireWriter writeTable(TableId table) {
-    return writeLong(table.relation().value()).writeLong(table.part()).writeBoolean(table.ordered());
+    return writeLong(table.relation().value())
+        .writeLong(table.part())
+        .writeBoolean(table.ordered());
   }
 
   public WireWriter writeInts(int[] values) {

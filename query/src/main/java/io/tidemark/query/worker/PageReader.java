@@ -1,6 +1,5 @@
 package io.tidemark.query.worker;
 
-import java.util.function.IntFunction;
 import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Execution;
@@ -13,6 +12,7 @@ import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one page of some shards' stored rows: few enough for a few milliseconds of work. */

@@ -1,7 +1,5 @@
 package io.tidemark.query.worker;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntFunction;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Execution;
@@ -16,6 +14,8 @@ import io.tidemark.query.wire.Bindings;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.codec.RowCodec;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a fragment on one page at a time. It belongs to one thread at a time. */
 final class PageRunner {
@@ -41,7 +41,11 @@ final class PageRunner {
   }
 
   /** Answers a request, and offers itself for the next. */
-  byte[] run(PageRequest request, ShardReader shard, IntFunction<@Nullable ShardReader> others, Spares<PageRunner> spares) {
+  byte[] run(
+      PageRequest request,
+      ShardReader shard,
+      IntFunction<@Nullable ShardReader> others,
+      Spares<PageRunner> spares) {
     execution.begin(
         Bindings.decode(fragment.parameters(), request.bindings()).contextOn(new OneShard(shard)));
     reader.seek(request, shard, others);
@@ -56,7 +60,8 @@ final class PageRunner {
         }
       }
     }
-    byte[] answer = PageRequest.answer(reader.finished(), reader.lastKey(), codec.encodeBatch(output.batch()));
+    byte[] answer =
+        PageRequest.answer(reader.finished(), reader.lastKey(), codec.encodeBatch(output.batch()));
     if (execution.end()) {
       spares.giveBack(this);
     } else {

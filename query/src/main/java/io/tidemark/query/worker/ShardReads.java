@@ -1,9 +1,5 @@
 package io.tidemark.query.worker;
 
-import io.tidemark.storage.EpochGone;
-import io.tidemark.query.read.Sweep;
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntFunction;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidemark.query.BackupPages;
@@ -12,13 +8,17 @@ import io.tidemark.query.planning.FragmentPlan;
 import io.tidemark.query.read.Fragment;
 import io.tidemark.query.read.KeyRead;
 import io.tidemark.query.read.PageRequest;
+import io.tidemark.query.read.Sweep;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.runtime.Codec;
+import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Answers requests that read. Safe from any thread. */
 public final class ShardReads {
@@ -61,7 +61,8 @@ public final class ShardReads {
     };
   }
 
-  private static @Nullable ShardReader changed(@Nullable ShardReader shard, long earlierEpoch, boolean before) {
+  private static @Nullable ShardReader changed(
+      @Nullable ShardReader shard, long earlierEpoch, boolean before) {
     try {
       return shard == null ? null : shard.changedSince(earlierEpoch, before);
     } catch (EpochGone e) {

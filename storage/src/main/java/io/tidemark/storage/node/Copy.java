@@ -1,9 +1,9 @@
 package io.tidemark.storage.node;
 
-import io.tidemark.storage.TableDirectory;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.Retention;
+import io.tidemark.storage.TableDirectory;
 import io.tidemark.storage.file.Base;
 import io.tidemark.storage.file.LogReader;
 import io.tidemark.storage.file.LogRecord;

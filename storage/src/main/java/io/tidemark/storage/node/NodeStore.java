@@ -1,6 +1,5 @@
 package io.tidemark.storage.node;
 
-import io.tidemark.storage.TableDirectory;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
 import io.tidemark.storage.Holding;
@@ -8,6 +7,7 @@ import io.tidemark.storage.Retention;
 import io.tidemark.storage.Shard;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.Store;
+import io.tidemark.storage.TableDirectory;
 import io.tidemark.storage.Usage;
 import io.tidemark.storage.file.Base;
 import io.tidemark.storage.file.LostFiles;

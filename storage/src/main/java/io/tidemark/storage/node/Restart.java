@@ -74,7 +74,12 @@ final class Restart {
   }
 
   private void load(Base base, Stack stack) {
-    Copy copy = new Copy(base, Spiller.open(base.shard(), store.budget, stack.retain()), files, store.directory());
+    Copy copy =
+        new Copy(
+            base,
+            Spiller.open(base.shard(), store.budget, stack.retain()),
+            files,
+            store.directory());
     copy.beginReplay();
     replays.put(copy.id, new Replay(copy, base.logPosition(), new ArrayList<>()));
     store.admit(copy);

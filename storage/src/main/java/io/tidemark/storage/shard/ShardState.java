@@ -1,9 +1,9 @@
 package io.tidemark.storage.shard;
 
-import io.tidemark.storage.TableDirectory;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableDirectory;
 import io.tidemark.storage.memory.Budget;
 import io.tidemark.storage.segment.Stack;
 import io.tidemark.storage.table.Row;
