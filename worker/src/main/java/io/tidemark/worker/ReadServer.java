@@ -144,10 +144,10 @@ final class ReadServer {
       ShardReader reader = worker.snapshot(shard, stamp);
       if (reader != null) {
         IntFunction<@Nullable ShardReader> others =
-            other ->
-                worker.snapshot(other, stamp) instanceof ShardReader copy
-                    ? manner.apply(copy)
-                    : null;
+            other -> {
+              ShardReader copy = worker.snapshot(other, stamp);
+              return copy == null ? null : manner.apply(copy);
+            };
         return new Outcome.Done(requests.read(request, manner.apply(reader), others));
       }
     } catch (SqlException e) {
