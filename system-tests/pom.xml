@@ -53,4 +53,9 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <properties>
+    <!-- A test's cluster mostly waits, so a large machine runs one for every eight cores. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
 </project>

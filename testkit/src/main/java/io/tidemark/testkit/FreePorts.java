@@ -1,27 +1,66 @@
 package io.tidemark.testkit;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
-/** Finds ports on loopback that nothing listens on. */
+/**
+ * Finds ports on loopback that nothing listens on. They stay this process's until it ends, so that
+ * tests in other processes do not take the ports of a node that is starting or has been killed.
+ */
 public final class FreePorts {
   // Below the range from which the kernel takes the ports of outgoing connections, one of which
   // could otherwise take the port of a node while it restarts.
   private static final int LOWEST = 24_000;
   private static final int HIGHEST = 32_000;
 
+  /** A lock on byte N of this file is a claim on port N. */
+  private static final FileChannel CLAIMS = openClaims();
+
+  private static final List<FileLock> HELD = new ArrayList<>();
+
   private FreePorts() {}
 
   /** Returns the first of this many consecutive free ports. */
-  public static int range(int count) {
+  public static synchronized int range(int count) {
     return ThreadLocalRandom.current()
-        .ints(100, LOWEST, HIGHEST - count)
+        .ints(1000, LOWEST, HIGHEST - count)
         .filter(first -> IntStream.range(first, first + count).allMatch(FreePorts::isFree))
+        .filter(first -> claim(first, count))
         .findFirst()
         .orElseThrow(() -> new IllegalStateException("found no " + count + " free ports in a row"));
+  }
+
+  private static FileChannel openClaims() {
+    String name = "tidemark-ports-" + System.getProperty("user.name");
+    try {
+      return FileChannel.open(Path.of(System.getProperty("java.io.tmpdir"), name), CREATE, WRITE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean claim(int first, int count) {
+    if (HELD.stream().anyMatch(lock -> lock.overlaps(first, count))) {
+      return false;
+    }
+    try {
+      FileLock lock = CLAIMS.tryLock(first, count, false);
+      return lock != null && HELD.add(lock);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static boolean isFree(int port) {
