@@ -101,6 +101,7 @@ public final class ClusterClient implements Cluster {
     client.feed.onChange(() -> client.loop.execute(client::feedChanged));
     // Handled on the network's threads, so that a query waits for no further hop.
     platform.network().listen(Channel.GATEWAY, ToGateway.class, Runnable::run, client::receive);
+    platform.network().listen(Channel.CONFIRMED, ToGateway.class, Runnable::run, client::receive);
     platform
         .network()
         .listen(

@@ -214,8 +214,7 @@ final class Confirmer {
     if (busy && quickest.contains(leader) && !leader.equals(network.self())) {
       List<NodeId> others =
           witnesses.coordinators().stream()
-              .filter(
-                  node -> !node.equals(leader) && !network.isUnreachable(node, Channel.COORDINATOR))
+              .filter(node -> !node.equals(leader) && !network.isUnreachable(node, Channel.CONFIRM))
               .toList();
       quickest = others.size() >= witnesses.majority() ? others : quickest;
     }
@@ -304,6 +303,6 @@ final class Confirmer {
   }
 
   private void ask(List<NodeId> nodes, Round asking) {
-    nodes.forEach(node -> network.send(node, Channel.COORDINATOR, asking.request));
+    nodes.forEach(node -> network.send(node, Channel.CONFIRM, asking.request));
   }
 }

@@ -103,17 +103,12 @@ public final class Coordinator {
     if (!lost.isEmpty()) {
       log.proceedWithout(lost);
     }
+    network.listen(Channel.COORDINATOR, ToCoordinator.class, loop, this::receive);
     network.listen(
-        Channel.COORDINATOR,
+        Channel.CONFIRM,
         ToCoordinator.class,
         Runnable::run,
-        (from, message) -> {
-          if (message instanceof ToCoordinator.Confirm confirm) {
-            witness.answer(from, confirm);
-          } else {
-            loop.execute(() -> receive(from, message));
-          }
-        });
+        (from, message) -> witness.answer(from, (ToCoordinator.Confirm) message));
     loop.repeat(TICK, this::step);
     loop.repeat(HEARTBEAT, this::heartbeat);
   }

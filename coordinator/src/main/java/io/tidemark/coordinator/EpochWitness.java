@@ -55,7 +55,7 @@ final class EpochWitness {
               Math.max(request.knowledge().epoch(), latest.epoch().epoch()), Math::max);
       network.send(
           gateway,
-          Channel.GATEWAY,
+          Channel.CONFIRMED,
           new ToGateway.Confirmed(
               request.round(),
               current.era,

@@ -7,9 +7,9 @@ import java.time.Duration;
  * together leave a coordinator most of a CPU, however many they are. Thread-safe.
  */
 final class RoundPeriod {
-  private static final double ROUNDS_PER_SECOND = 4000;
+  private static final double ROUNDS_PER_SECOND = 50_000;
   private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long SHORTEST_NANOS = 100_000;
+  private static final long SHORTEST_NANOS = 20_000;
   private static final long LONGEST_NANOS = Duration.ofMillis(50).toNanos();
 
   private long sinceNanos;

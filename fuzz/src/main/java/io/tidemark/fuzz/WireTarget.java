@@ -16,6 +16,7 @@ import io.tidemark.gateway.session.Rounds;
 import io.tidemark.gateway.session.Services;
 import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.gateway.wire.Connection;
+import io.tidemark.gateway.wire.LoopState;
 import io.tidemark.gateway.wire.OpenSessions;
 import io.tidemark.plan.Password;
 import java.io.IOException;
@@ -101,7 +102,12 @@ final class WireTarget {
     Capacity capacity = new Capacity(MEMORY_BYTES, 2);
     channel
         .pipeline()
-        .addLast(new Connection(channel, services(channel, capacity), new OpenSessions(), security))
+        .addLast(
+            new Connection(
+                channel,
+                new LoopState(services(channel, capacity), channel.eventLoop(), false),
+                new OpenSessions(),
+                security))
         .fireChannelActive();
     channel.writeInbound(sent);
     boolean idle = false;
@@ -130,9 +136,8 @@ final class WireTarget {
     Turns turns = new Turns(loop, CLUSTER::pressure);
     return new Services(
         CLUSTER,
-        new Rounds(CLUSTER, loop, turns),
+        new Rounds(CLUSTER, loop, new Admission(System::nanoTime, CLUSTER::pressure, 1)),
         new PlanCache(loop),
-        new Admission(loop, CLUSTER::pressure, 1),
         turns,
         capacity,
         SUBSCRIPTIONS,

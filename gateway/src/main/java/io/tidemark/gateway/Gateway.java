@@ -29,6 +29,7 @@ import io.tidemark.gateway.session.Rounds;
 import io.tidemark.gateway.session.Services;
 import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.gateway.wire.Connection;
+import io.tidemark.gateway.wire.LoopState;
 import io.tidemark.gateway.wire.OpenSessions;
 import io.tidemark.plan.Relation;
 import io.tidemark.runtime.Linux;
@@ -95,7 +96,7 @@ public final class Gateway implements AutoCloseable {
         source ->
             CompletableFuture.runAsync(
                 () -> validateSource.accept(source), Thread::startVirtualThread);
-    Map<Executor, Services> services = new HashMap<>();
+    Map<Executor, LoopState> states = new HashMap<>();
     Capacity capacity = new Capacity(limits.memoryBytes(), limits.scans());
     subscriptions =
         new Subscriptions(
@@ -110,20 +111,19 @@ public final class Gateway implements AutoCloseable {
     for (EventExecutor executor : loops) {
       EventLoop loop = (EventLoop) executor;
       Admission admission =
-          new Admission(loop, cluster::pressure, limits.cpusWhileBehind() / threads);
+          new Admission(System::nanoTime, cluster::pressure, limits.cpusWhileBehind() / threads);
       Turns turns = new Turns(loop, cluster::pressure);
-      services.put(
-          loop,
+      Services services =
           new Services(
               cluster,
-              new Rounds(cluster, loop, turns),
+              new Rounds(cluster, loop, admission),
               new PlanCache(background),
-              admission,
               turns,
               capacity,
               subscriptions,
               background,
-              validation));
+              validation);
+      states.put(loop, new LoopState(services, loop, epoll));
     }
     listening =
         new ServerBootstrap()
@@ -137,7 +137,7 @@ public final class Gateway implements AutoCloseable {
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(
                     LEAST_READ_BYTES, LEAST_READ_BYTES, MOST_READ_BYTES))
-            .childHandler(new Acceptor(services, sessions, security))
+            .childHandler(new Acceptor(states, sessions, security))
             .bind(address)
             .awaitUninterruptibly();
   }
@@ -163,6 +163,11 @@ public final class Gateway implements AutoCloseable {
           "cannot serve SQL on " + address, new IOException(gateway.listening.cause()));
     }
     return gateway;
+  }
+
+  /** Returns the loop on which confirmations had best arrive. */
+  public EventLoop firstLoop() {
+    return (EventLoop) loops.iterator().next();
   }
 
   public InetSocketAddress address() {
@@ -193,23 +198,20 @@ public final class Gateway implements AutoCloseable {
   }
 
   private static final class Acceptor extends ChannelInitializer<Channel> {
-    private final Map<Executor, Services> servicesByLoop;
+    private final Map<Executor, LoopState> states;
     private final @Nullable Security security;
     private final OpenSessions sessions;
 
-    Acceptor(
-        Map<Executor, Services> servicesByLoop,
-        OpenSessions sessions,
-        @Nullable Security security) {
+    Acceptor(Map<Executor, LoopState> states, OpenSessions sessions, @Nullable Security security) {
       this.security = security;
-      this.servicesByLoop = servicesByLoop;
+      this.states = states;
       this.sessions = sessions;
     }
 
     @Override
     protected void initChannel(Channel channel) {
-      Services services = requireNonNull(servicesByLoop.get(channel.eventLoop()));
-      channel.pipeline().addLast(new Connection(channel, services, sessions, security));
+      LoopState shared = requireNonNull(states.get(channel.eventLoop()));
+      channel.pipeline().addLast(new Connection(channel, shared, sessions, security));
     }
   }
 }

@@ -23,6 +23,7 @@ import io.tidemark.types.Vector;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,6 +31,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster whose epoch rises with each confirmation. The table {@code notes} stays empty, and
@@ -52,6 +54,7 @@ final class FakeCluster implements Cluster {
   private final Map<Long, Snapshot> pins = new ConcurrentHashMap<>();
   final List<CompletableFuture<?>> cancels = new CopyOnWriteArrayList<>();
   volatile Catalog catalog = new Catalog(1, 1002, List.of(NUMBERS, NOTES));
+  volatile @Nullable Catalog catalogAtNextConfirmation;
   volatile int rowCount = 5;
   volatile Duration staleness = Duration.ZERO;
   volatile Pressure pressure = Pressure.NONE;
@@ -74,6 +77,7 @@ final class FakeCluster implements Cluster {
       executor.execute(
           () -> callback.failed(new SqlException(SqlState.CANNOT_CONNECT_NOW, "cut off")));
     } else {
+      catalog = Objects.requireNonNullElse(catalogAtNextConfirmation, catalog);
       Snapshot snapshot = new Epoch(epoch.incrementAndGet(), catalog);
       Runnable answer = () -> executor.execute(() -> callback.confirmed(snapshot));
       CompletableFuture<Runnable> interested = interceptor.getAndSet(null);

@@ -19,5 +19,9 @@ public enum Channel {
   /** Reads and writes, from gateways to workers. */
   REQUEST,
   /** Their results. */
-  RESPONSE
+  RESPONSE,
+  /** Gateways' requests to confirm an epoch. Every query waits for one. */
+  CONFIRM,
+  /** The coordinators' answers to them. */
+  CONFIRMED
 }

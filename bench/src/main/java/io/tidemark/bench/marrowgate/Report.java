@@ -62,7 +62,7 @@ final class Report {
 
   static String progress(int second, Tick earlier, Tick now, Histogram latencies) {
     return format(
-        "%4d s %,10.0f events/s  lag %,6d ms (producer %d)  %,7.0f queries/s  p50 %s p99 %s ms"
+        "%4d s %,10.0f events/s  lag %,6d ms (producer %d)  %,7.0f queries/s  p50 %s p99 %s p99.9 %s ms"
             + "  %,.0f refused/s  %.1f cores  %.1f GiB  disk %.1f GiB",
         second,
         (now.events() - earlier.events()) / now.secondsSince(earlier),
@@ -71,6 +71,7 @@ final class Report {
         latencies.getTotalCount() / now.secondsSince(earlier),
         latency(latencies.getValueAtPercentile(50)),
         latency(latencies.getValueAtPercentile(99)),
+        latency(latencies.getValueAtPercentile(99.9)),
         (now.refusals() - earlier.refusals()) / now.secondsSince(earlier),
         now.coresSince(earlier),
         now.usage().memoryBytes() / GIB,

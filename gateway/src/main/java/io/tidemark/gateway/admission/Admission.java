@@ -1,99 +1,105 @@
 package io.tidemark.gateway.admission;
 
-import io.netty.channel.EventLoop;
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.client.Cluster;
 import io.tidemark.client.Pressure;
+import io.tidemark.client.Snapshot;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Admits or refuses the new statements of one event loop, and belongs to that loop. The queue that
- * it guards against is in the sockets, where it cannot be seen, but it makes the loop's timers
- * late.
+ * The queue in which one event loop's new statements wait for their turn, oldest first. It belongs
+ * to that loop.
+ *
+ * <p>A refusal costs nearly as much as a short query's answer, so overload is met by waiting. A
+ * connection has one statement at a time, which bounds the queue and slows the clients. Only a
+ * statement that has waited long is refused, so no client can be refused more often than that.
  */
 public final class Admission {
   @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace, and never changes.
   public static final SqlException REFUSAL =
       new SqlException(SqlState.INSUFFICIENT_RESOURCES, "overloaded; try again later");
 
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  /** What {@link #serve} returns once nothing waits. */
+  public static final long EMPTY = -1;
 
-  /** Until a loop has seen so many statements, much of their code is still being compiled. */
-  private static final long COLD_STATEMENTS = 50_000;
+  static final long MAX_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** So many new connections in a row, as when another gateway has failed, are an influx. */
-  private static final int INFLUX_CONNECTIONS = 32;
+  /** After this long, the loop sends its answers and looks at its sockets again. */
+  private static final long SLICE_NANOS = 200_000;
 
-  private static final long INFLUX_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long MAX_REST_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long STRAINED_REST_NANOS = Duration.ofMillis(2).toNanos();
 
-  private final EventLoop loop;
+  /** Statements that were confirmed together. */
+  private record Group(long sinceNanos, Iterator<Cluster.Confirmation> statements) {}
+
+  private final LongSupplier clock;
   private final Supplier<Pressure> pressure;
-  private final Throttle throttle;
-  private boolean watching;
-  private boolean asked;
-  private long statements;
-  private int newConnections;
-  private long countedSinceNanos = System.nanoTime();
-  private long influxEndNanos = countedSinceNanos;
-  private long tickedNanos;
-  private long tickedCpuNanos;
+  private final double cpuBudget;
+  private final Queue<Group> waiting = new ArrayDeque<>();
+  private @Nullable Snapshot confirmed;
+  private Snapshot.@Nullable Hold hold;
 
-  /** Guards a loop that may use {@code cpuBudget} of a CPU while ingest is behind. */
-  public Admission(EventLoop loop, Supplier<Pressure> pressure, double cpuBudget) {
-    this.loop = loop;
+  /** Makes the queue of a loop that may use {@code cpuBudget} of a CPU while ingest is behind. */
+  public Admission(LongSupplier clock, Supplier<Pressure> pressure, double cpuBudget) {
+    this.clock = clock;
     this.pressure = pressure;
-    throttle = new Throttle(cpuBudget);
+    this.cpuBudget = Math.min(1, cpuBudget);
   }
 
-  public void connectionOpened() {
-    long nanos = System.nanoTime();
-    if (nanos - countedSinceNanos > INFLUX_NANOS) {
-      countedSinceNanos = nanos;
-      newConnections = 0;
+  /** Queues statements. Those that wait already will read this epoch too, if it is newer. */
+  public void add(List<Cluster.Confirmation> statements, Snapshot epoch) {
+    if (confirmed == null || epoch.epoch() > confirmed.epoch()) {
+      release();
+      confirmed = epoch;
+      hold = epoch.hold();
     }
-    if (++newConnections >= INFLUX_CONNECTIONS) {
-      influxEndNanos = nanos + INFLUX_NANOS;
+    waiting.add(new Group(clock.getAsLong(), statements.iterator()));
+  }
+
+  /**
+   * Starts or refuses statements for one slice of time.
+   *
+   * @return how long to rest before the next slice, or {@link #EMPTY}
+   */
+  public long serve() {
+    Pressure now = pressure.get();
+    long startNanos = clock.getAsLong();
+    long nanos = startNanos;
+    for (Group group = waiting.peek(); group != null; group = waiting.peek()) {
+      if (!group.statements.hasNext()) {
+        waiting.remove();
+      } else if (nanos - startNanos > SLICE_NANOS) {
+        long restNanos = (long) ((nanos - startNanos) * (1 / cpuBudget - 1));
+        return now == Pressure.NONE ? 0 : Math.min(restNanos, MAX_REST_NANOS);
+      } else if (nanos - group.sinceNanos > MAX_WAIT_NANOS) {
+        group.statements.next().failed(REFUSAL);
+      } else if (now == Pressure.STRAINED) {
+        return STRAINED_REST_NANOS;
+      } else {
+        group.statements.next().confirmed(requireNonNull(confirmed));
+      }
+      nanos = clock.getAsLong();
     }
+    release();
+    return EMPTY;
   }
 
-  public boolean admit() {
-    statements++;
-    asked = true;
-    if (!watching) {
-      watching = true;
-      tickedNanos = System.nanoTime();
-      tickedCpuNanos = THREADS.getCurrentThreadCpuTime();
-      scheduleTick();
+  private void release() {
+    if (hold != null) {
+      hold.close();
     }
-    return throttle.admit();
-  }
-
-  public boolean isRefusing() {
-    return throttle.isRefusing();
-  }
-
-  private void tick() {
-    long nanos = System.nanoTime();
-    long cpuNanos = THREADS.getCurrentThreadCpuTime();
-    throttle.setUnsettled(statements < COLD_STATEMENTS || nanos - influxEndNanos < 0);
-    long restNanos = throttle.tick(nanos - tickedNanos, cpuNanos - tickedCpuNanos, pressure.get());
-    tickedNanos = nanos;
-    tickedCpuNanos = cpuNanos;
-    // Input waits in the sockets meanwhile, at no cost.
-    LockSupport.parkNanos(restNanos);
-    watching = asked || !throttle.isCalm();
-    asked = false;
-    if (watching) {
-      scheduleTick();
-    }
-  }
-
-  private void scheduleTick() {
-    var _ = loop.schedule(this::tick, Throttle.TICK_NANOS, TimeUnit.NANOSECONDS);
+    hold = null;
+    confirmed = null;
   }
 }

@@ -39,10 +39,6 @@ public final class Turns implements Executor {
     }
   }
 
-  public boolean isIdle() {
-    return steps.isEmpty();
-  }
-
   private void runSlice() {
     long startNanos = System.nanoTime();
     try {

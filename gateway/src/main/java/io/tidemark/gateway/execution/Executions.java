@@ -1,5 +1,9 @@
 package io.tidemark.gateway.execution;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.client.Cluster;
+import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.gateway.planning.Plan;
@@ -8,9 +12,11 @@ import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
 import io.tidemark.gateway.session.Variables;
 import io.tidemark.plan.Statement;
+import io.tidemark.query.PreparedQuery;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +33,7 @@ public final class Executions {
   public static Execution start(
       Session session, Planning planning, Vector[] parameters, boolean last) {
     Plan plan = planning.plan();
-    Privileges.check(session, plan);
+    Privileges.check(session.services().cluster(), session.user(), plan);
     if (plan.query() == null || !plan.calls().isEmpty()) {
       session.confirmations().expire();
     }
@@ -63,6 +69,20 @@ public final class Executions {
       case Statement.DiscardAll _ -> discardAll(session);
       case Statement.Nothing(var tag) -> Execution.done(tag);
     };
+  }
+
+  /** Starts a {@linkplain Plan#isShortQuery short query} that is a transaction of its own. */
+  public static Execution startShortQuery(
+      Cluster cluster,
+      String user,
+      Duration maxStaleness,
+      Plan plan,
+      Snapshot snapshot,
+      Vector[] parameters) {
+    Privileges.check(cluster, user, plan);
+    PreparedQuery query = requireNonNull(plan.query());
+    Reads.checkStaleness(query.reads(), snapshot, maxStaleness);
+    return new Reading(query.open(Reads.context(snapshot, parameters)), false);
   }
 
   /** Commits the session's transaction, and then goes on. */

@@ -1,8 +1,8 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.client.Cluster;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
-import io.tidemark.gateway.session.Session;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.User;
 import io.tidemark.types.SqlException;
@@ -12,16 +12,13 @@ import io.tidemark.types.SqlState;
 final class Privileges {
   private Privileges() {}
 
-  static void check(Session session, Plan plan) {
-    String name = session.user();
+  static void check(Cluster cluster, String name, Plan plan) {
     if (name.equals(User.BUILT_IN)) {
       return;
     }
     // The newest catalog and not the statement's, or a pin would bring a dropped user back.
     User user =
-        session
-            .services()
-            .cluster()
+        cluster
             .newest()
             .catalog()
             .user(name)

@@ -83,7 +83,7 @@ public record Subscribing(
         subscription,
         statement.columns(),
         statement.copy(),
-        () -> Privileges.check(session, planning.plan()));
+        () -> Privileges.check(session.services().cluster(), session.user(), planning.plan()));
   }
 
   private static @Nullable Duration pinEvery(Statement.Subscribe statement) {

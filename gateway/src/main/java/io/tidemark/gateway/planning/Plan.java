@@ -8,6 +8,10 @@ import io.tidemark.query.PreparedQuery;
 import io.tidemark.sql.BoundStatement;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import io.tidemark.types.text.Zone;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +99,21 @@ public record Plan(
       case Statement.SetVariable _, Statement.Show _ -> true;
       case Statement.Deallocate _, Statement.DiscardAll _, Statement.Nothing _ -> true;
     };
+  }
+
+  /** Returns whether it is a query that reads few rows, and asks nothing of its session. */
+  public boolean isShortQuery() {
+    return statement instanceof Statement.Query
+        && calls.isEmpty()
+        && query != null
+        && !query.scans();
+  }
+
+  /** Reads the constants that were lifted out of a text, as this plan's parameters. */
+  public Vector[] readConstants(List<String> values, Zone zone) {
+    Vector[] read = new Vector[values.size()];
+    Arrays.setAll(read, i -> TextFormat.parse(parameterTypes.get(i), values.get(i), zone));
+    return read;
   }
 
   public boolean endsTransaction() {

@@ -2,7 +2,6 @@ package io.tidemark.gateway.planning;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,10 +11,4 @@ import org.jspecify.annotations.Nullable;
  *     statements} with all texts that differ only in those; null if it was parsed as written
  */
 public record SqlText(
-    String sql, @Nullable List<String> constants, CompletableFuture<List<Template>> statements) {
-  /** Returns false if the text is known to touch no stored rows. */
-  public boolean mayUseShards() {
-    return statements.state() != Future.State.SUCCESS
-        || statements.resultNow().stream().anyMatch(Template::mayUseShards);
-  }
-}
+    String sql, @Nullable List<String> constants, CompletableFuture<List<Template>> statements) {}

@@ -43,7 +43,7 @@ public final class Template {
   }
 
   /** Returns false if its latest plan touches no stored rows. */
-  boolean mayUseShards() {
+  public boolean mayUseShards() {
     return localPlan == null
         && (lastPlan == null
             || lastPlan.state() != Future.State.SUCCESS

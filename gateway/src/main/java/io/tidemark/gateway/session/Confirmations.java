@@ -2,6 +2,7 @@ package io.tidemark.gateway.session;
 
 import io.tidemark.client.Cluster;
 import io.tidemark.client.Snapshot;
+import io.tidemark.gateway.admission.RetryPace;
 import io.tidemark.types.SqlException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ public final class Confirmations {
   private final Waiter waiter;
   private @Nullable CompletableFuture<Snapshot> covering;
   private long askedNanos;
+  private final RetryPace retries = new RetryPace();
 
   Confirmations(Rounds rounds, Waiter waiter) {
     this.rounds = rounds;
@@ -26,7 +28,17 @@ public final class Confirmations {
     covering = null;
   }
 
-  CompletableFuture<Snapshot> next() {
+  /** Notes an error that the client gets, since its retry may have to wait. */
+  public void failed(SqlException error) {
+    retries.failed(error, System.nanoTime());
+  }
+
+  /** Returns whether the next statement would be held back. */
+  public boolean isPacing() {
+    return retries.remainingNanos(System.nanoTime()) > 0;
+  }
+
+  CompletableFuture<Snapshot> next(boolean queued) {
     if (covering != null) {
       return covering;
     }
@@ -34,7 +46,7 @@ public final class Confirmations {
     covering = request;
     waiter.expect(request);
     askedNanos = rounds.pace().count(askedNanos);
-    rounds.confirm(request);
+    rounds.confirm(request, queued, retries.remainingNanos(System.nanoTime()));
     return request;
   }
 

@@ -4,7 +4,7 @@ package io.tidemark.gateway.session;
  * Decides whether an event loop reads its sockets as input arrives, or once in each period. The
  * latter pays when queries are many, and their clients are not waiting to send the next.
  */
-final class Pace {
+public final class Pace {
   private static final long PERIOD_NANOS = 1_000_000;
 
   /** Below 2,000 queries a second, a period would gather too few to be worth the delay. */
@@ -30,14 +30,14 @@ final class Pace {
   }
 
   /** Counts a query. It takes what it returned for the session's last one. */
-  long count(long previousNanos) {
+  public long count(long previousNanos) {
     queries++;
     eagerQueries += roundNanos - previousNanos < EAGER_NANOS ? 1 : 0;
     return roundNanos;
   }
 
   /** Returns when the loop should read its sockets again, having just done so. */
-  long endOfRound(long nowNanos) {
+  public long endOfRound(long nowNanos) {
     roundNanos = nowNanos;
     long elapsedNanos = nowNanos - countedSinceNanos;
     if (queries >= QUERIES_PER_ESTIMATE || elapsedNanos > QUERIES_PER_ESTIMATE * CROWD_GAP_NANOS) {

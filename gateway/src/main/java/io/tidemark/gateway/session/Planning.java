@@ -8,11 +8,8 @@ import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.planning.Template;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
-import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.text.Zone;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Planning implements AutoCloseable {
   private final Session session;
   private final int index;
+  private final boolean runs;
   private SqlText text;
   private int statementCount;
   private @Nullable CompletableFuture<Snapshot> snapshot;
@@ -30,7 +28,14 @@ public final class Planning implements AutoCloseable {
   private boolean scanning;
   private @Nullable CompletableFuture<?> earlyCommit;
 
+  /** Plans a statement that is about to run. */
   public Planning(Session session, SqlText text, int index) {
+    this(session, text, index, true);
+  }
+
+  /** Takes whether the statement is about to run, and is not only being prepared. */
+  public Planning(Session session, SqlText text, int index, boolean runs) {
+    this.runs = runs;
     this.session = session;
     this.text = text;
     this.index = index;
@@ -160,7 +165,7 @@ public final class Planning implements AutoCloseable {
       return local;
     }
     if (snapshot == null) {
-      snapshot = session.snapshot();
+      snapshot = session.snapshot(runs && template.mayUseShards());
     }
     if (!session.waiter().isReady(snapshot)) {
       return null;
@@ -175,10 +180,7 @@ public final class Planning implements AutoCloseable {
 
   private boolean readConstants(List<String> values) {
     try {
-      List<SqlType> types = plan().parameterTypes();
-      Vector[] read = new Vector[values.size()];
-      Arrays.setAll(read, i -> TextFormat.parse(types.get(i), values.get(i), zone()));
-      constants = read;
+      constants = plan().readConstants(values, zone());
       return true;
     } catch (SqlException e) {
       return false;

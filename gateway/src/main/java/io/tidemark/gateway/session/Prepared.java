@@ -20,6 +20,12 @@ public record Prepared(SqlText text, List<SqlType> parameterTypes, @Nullable Lis
   /** Drivers know this message, and prepare the statement again when they get it. */
   public static final String RESULT_CHANGED = "cached plan must not change result type";
 
+  /** Returns what a client is promised for a text of one statement. */
+  public static Prepared of(SqlText text, Plan plan) {
+    return new Prepared(
+        text, text.constants() == null ? plan.parameterTypes() : List.of(), plan.columns());
+  }
+
   /** Refuses a plan whose rows the client would misread. */
   public void checkResultOf(Plan plan) {
     List<Column> now = plan.columns();

@@ -18,6 +18,7 @@ public final class PreparedStatements implements AutoCloseable {
 
   private final Map<String, Entry> byName = new HashMap<>();
   private final Capacity.Account memory;
+  private int closings;
 
   PreparedStatements(Capacity capacity) {
     memory = capacity.newAccount();
@@ -59,7 +60,13 @@ public final class PreparedStatements implements AutoCloseable {
     Entry entry = byName.remove(name);
     if (entry != null) {
       memory.add(-entry.bytes);
+      closings += name.isEmpty() ? 0 : 1;
     }
+  }
+
+  /** Returns a number that changes whenever a statement with a name is closed. */
+  public int closings() {
+    return closings;
   }
 
   public void deallocate(String name) {

@@ -1,19 +1,18 @@
 package io.tidemark.gateway.session;
 
-import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.tidemark.client.Cluster;
 import io.tidemark.client.Snapshot;
-import io.tidemark.gateway.admission.Turns;
+import io.tidemark.gateway.admission.Admission;
 import io.tidemark.types.SqlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,59 +23,66 @@ import org.slf4j.LoggerFactory;
  * confirmation, their reads share a message to each worker, and their answers leave in one burst.
  * Only {@link #execute} is safe from other threads.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // Scheduled tasks report their own failures.
 public final class Rounds implements Executor {
   private static final Logger LOG = LoggerFactory.getLogger(Rounds.class);
   private static final int MAX_UNFLUSHED = 64;
 
   private final Cluster cluster;
   private final EventLoop loop;
-  private final Turns turns;
+  private final Admission admission;
   private final Pace pace = new Pace(System.nanoTime());
   private final Queue<Runnable> ready = new ConcurrentLinkedQueue<>();
-  private final List<Channel> unflushed = new ArrayList<>();
+  private final List<Runnable> unflushed = new ArrayList<>();
 
   /** Whether {@link #run} is in the loop's queue or running. */
   private final AtomicBoolean due = new AtomicBoolean();
 
-  private volatile @Nullable Thread resting;
   private @Nullable Batch gathering;
 
-  public Rounds(Cluster cluster, EventLoop loop, Turns turns) {
+  /** Whether the admission queue is between two slices, and a timer will start the next. */
+  private boolean resting;
+
+  public Rounds(Cluster cluster, EventLoop loop, Admission admission) {
     this.cluster = cluster;
     this.loop = loop;
-    this.turns = turns;
+    this.admission = admission;
   }
 
   /** Runs a task on the loop, with all others that are ready by then. */
   @Override
   public void execute(Runnable task) {
     ready.add(task);
-    Thread sleeper = resting;
-    if (sleeper == null) {
-      runSoon();
-    } else {
-      LockSupport.unpark(sleeper);
-    }
-  }
-
-  /** Sends what has been written to a channel, along with the round's other answers. */
-  public void flush(Channel channel) {
-    unflushed.add(channel);
     runSoon();
   }
 
-  Pace pace() {
+  /** Has a session's answers sent along with the round's others. */
+  public void flush(Runnable sending) {
+    unflushed.add(sending);
+    runSoon();
+  }
+
+  public Pace pace() {
     return pace;
   }
 
-  /** Works as {@link Cluster#confirm} does, and calls back on the loop. */
-  void confirm(Cluster.Confirmation callback) {
+  /**
+   * Works as {@link Cluster#confirm} does, and calls back on the loop.
+   *
+   * @param queued whether the statement then waits for {@link Admission}, which may refuse it
+   * @param pauseNanos how long such a statement is held back first
+   */
+  public void confirm(Cluster.Confirmation callback, boolean queued, long pauseNanos) {
+    if (queued && pauseNanos > 0) {
+      loop.schedule(() -> confirm(callback, true, 0), pauseNanos, TimeUnit.NANOSECONDS);
+      return;
+    }
     if (gathering == null) {
       gathering = new Batch();
       // Tasks run once the loop has read all sockets that were ready.
       runSoon();
     }
-    gathering.callbacks.add(callback);
+    (queued ? gathering.queued : gathering.prompt).add(callback);
   }
 
   private void runSoon() {
@@ -87,11 +93,15 @@ public final class Rounds implements Executor {
 
   private void run() {
     try {
-      long untilNanos = gathering == null ? System.nanoTime() : pace.endOfRound(System.nanoTime());
-      do {
-        submit();
-        serve();
-      } while (restUntil(untilNanos));
+      Batch batch = gathering;
+      if (batch != null) {
+        gathering = null;
+        cluster.confirm(this, batch);
+      }
+      if (!ready.isEmpty()) {
+        cluster.gatheringReads(this::runReady);
+      }
+      flushAll();
     } finally {
       due.set(false);
       if (gathering != null || !ready.isEmpty() || !unflushed.isEmpty()) {
@@ -100,29 +110,29 @@ public final class Rounds implements Executor {
     }
   }
 
-  private void submit() {
-    Batch batch = gathering;
-    if (batch != null) {
-      gathering = null;
-      cluster.confirm(this, batch);
+  private void runReady() {
+    for (Runnable task = ready.poll(); task != null; task = ready.poll()) {
+      runAlone(task);
     }
   }
 
-  private void serve() {
-    if (!ready.isEmpty()) {
-      cluster.gatheringReads(() -> {
-        for (Runnable task = ready.poll(); task != null; task = ready.poll()) {
-          runAlone(task, Runnable::run);
-        }
-      });
+  private void admit() {
+    long restNanos = 0;
+    try {
+      restNanos = admission.serve();
+    } finally {
+      resting = restNanos != Admission.EMPTY;
+      if (resting) {
+        // The loop polls its sockets before scheduled tasks, but not between plain ones.
+        loop.schedule(() -> execute(this::admit), restNanos, TimeUnit.NANOSECONDS);
+      }
     }
-    flushAll();
   }
 
   /** Whatever befalls one session, the others of its round must still get their answers. */
-  private <T> void runAlone(T task, Consumer<T> action) {
+  private void runAlone(Runnable task) {
     try {
-      action.accept(task);
+      task.run();
     } catch (RuntimeException | Error e) {
       LOG.error("A session failed unexpectedly", e);
     }
@@ -134,41 +144,29 @@ public final class Rounds implements Executor {
   private void flushAll() {
     // A flush can make room for a session, which then adds to the list.
     while (!unflushed.isEmpty()) {
-      unflushed.removeLast().flush();
+      unflushed.removeLast().run();
     }
-  }
-
-  /** Leaves new input in the sockets, and returns early only for work that has begun. */
-  private boolean restUntil(long untilNanos) {
-    long restNanos = untilNanos - System.nanoTime();
-    if (restNanos <= 0 || !turns.isIdle()) {
-      return false;
-    }
-    resting = Thread.currentThread();
-    if (gathering == null && ready.isEmpty()) {
-      LockSupport.parkNanos(restNanos);
-    }
-    resting = null;
-    return true;
   }
 
   private final class Batch implements Cluster.Confirmation {
-    final List<Cluster.Confirmation> callbacks = new ArrayList<>();
+    final List<Cluster.Confirmation> prompt = new ArrayList<>();
+    final List<Cluster.Confirmation> queued = new ArrayList<>();
 
     @Override
     public void confirmed(Snapshot snapshot) {
-      tellAll(callback -> callback.confirmed(snapshot));
+      prompt.forEach(callback -> runAlone(() -> callback.confirmed(snapshot)));
+      if (!queued.isEmpty()) {
+        admission.add(queued, snapshot);
+        if (!resting) {
+          admit();
+        }
+      }
     }
 
     @Override
     public void failed(SqlException cause) {
-      tellAll(callback -> callback.failed(cause));
-    }
-
-    private void tellAll(Consumer<Cluster.Confirmation> outcome) {
-      for (Cluster.Confirmation callback : callbacks) {
-        runAlone(callback, outcome);
-      }
+      Stream.concat(prompt.stream(), queued.stream())
+          .forEach(callback -> runAlone(() -> callback.failed(cause)));
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.tidemark.gateway.session;
 
 import io.tidemark.client.Cluster;
-import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.admission.Turns;
 import io.tidemark.gateway.planning.PlanCache;
@@ -21,7 +20,6 @@ public record Services(
     Cluster cluster,
     Rounds rounds,
     PlanCache plans,
-    Admission admission,
     Turns turns,
     Capacity capacity,
     Subscriptions subscriptions,

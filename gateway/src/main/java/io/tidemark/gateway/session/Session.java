@@ -3,7 +3,6 @@ package io.tidemark.gateway.session;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Snapshot;
-import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.planning.SqlText;
@@ -109,35 +108,28 @@ public final class Session implements AutoCloseable {
     texts.clear();
   }
 
-  /**
-   * Returns whether a text may run. An overloaded gateway turns away the first statement of a
-   * transaction that would use the shards. What has begun goes on, and so do SET and system tables.
-   */
-  public boolean admit(SqlText text) {
-    if (admitted || transaction.snapshot() != null || status == Status.FAILED) {
-      return true;
-    }
-    Admission admission = services.admission();
-    if (admission.isRefusing() && !text.mayUseShards()) {
-      return true;
-    }
-    admitted = admission.admit();
-    return admitted;
-  }
-
   /** Notes that the client has been told that the session is ready for more. */
   public void ready() {
     admitted = false;
   }
 
-  /** Returns the epoch that the next statement sees. */
-  CompletableFuture<Snapshot> snapshot() {
+  /**
+   * Returns the epoch that the next statement sees. Only the first statement of a transaction waits
+   * for admission and can be refused: what has begun goes on.
+   *
+   * @param usesShards whether the statement is about to read or write stored rows
+   */
+  CompletableFuture<Snapshot> snapshot(boolean usesShards) {
     CompletableFuture<Snapshot> kept = transaction.snapshot();
     if (kept != null) {
       return kept;
     }
     OptionalLong pin = variables.current().readEpoch();
-    return pin.isPresent() ? services.cluster().pinned(pin.getAsLong()) : confirmations.next();
+    boolean queued = usesShards && !admitted;
+    admitted = true;
+    return pin.isPresent()
+        ? services.cluster().pinned(pin.getAsLong())
+        : confirmations.next(queued);
   }
 
   /** Returns a number that changes whenever a block ends. */

@@ -6,6 +6,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,11 +31,11 @@ public final class Waiter {
 
   /** Returns the result of a completed future, or throws its failure as clients should see it. */
   public static <T extends @Nullable Object> T result(CompletableFuture<T> future) {
-    try {
-      return future.join();
-    } catch (CompletionException e) {
-      throw forClient(e);
+    // A join would fill in a stack trace for each refusal.
+    if (future.state() == Future.State.FAILED) {
+      throw forClient(future.exceptionNow());
     }
+    return future.join();
   }
 
   /** Returns the error that a client gets for a failure. */

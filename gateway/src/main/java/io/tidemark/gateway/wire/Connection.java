@@ -1,5 +1,7 @@
 package io.tidemark.gateway.wire;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -40,6 +42,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   private final Channel channel;
   private final Capacity.Account memory;
+  private final LoopState shared;
   private final Services services;
   private final OpenSessions sessions;
   private final Inbox in = new Inbox();
@@ -49,6 +52,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private int fixedBytes = CONNECTION_BYTES;
   private @Nullable Future<?> startupTimeout;
   private @Nullable Conversation conversation;
+  private @Nullable ShortPath shortPath;
   private long cancelKey;
   private boolean driving;
   private boolean driveAgain;
@@ -57,9 +61,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private long outputBytes;
 
   public Connection(
-      Channel channel, Services services, OpenSessions sessions, @Nullable Security security) {
+      Channel channel, LoopState shared, OpenSessions sessions, @Nullable Security security) {
     this.channel = channel;
-    this.services = services;
+    this.shared = shared;
+    services = shared.services;
     this.sessions = sessions;
     out = new Outbox(channel, services.rounds());
     memory = services.capacity().newAccount();
@@ -69,7 +74,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    services.admission().connectionOpened();
     startupTimeout =
         channel.eventLoop().schedule(this::close, STARTUP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     // Even a connection that says nothing counts against the limits.
@@ -78,11 +82,22 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
+    ByteBuf input = (ByteBuf) bytes;
+    if (shortPath != null && !closing && shortPath.offer(input)) {
+      input.release();
+    } else {
+      receive(input);
+    }
+  }
+
+  /** Takes input that is no short request. */
+  void receive(ByteBuf bytes) {
     if (closing) {
-      ((ByteBuf) bytes).release();
+      bytes.release();
       return;
     }
-    in.add(channel.alloc(), (ByteBuf) bytes);
+    leaveShortPath();
+    in.add(channel.alloc(), bytes);
     if (conversation != null) {
       conversation.inputArrived();
     }
@@ -93,6 +108,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (channel.isWritable()) {
       drive();
+    } else if (!driving) {
+      // Short replies have backed up, so the conversation must take over and wait for room.
+      channel.eventLoop().execute(this::drive);
     }
   }
 
@@ -121,12 +139,20 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     channel
         .eventLoop()
         .execute(() -> {
-          if (conversation != null && !closing) {
-            conversation.cancel("user request");
-            drive();
-          }
+          interrupt("user request");
           afterwards.run();
         });
+  }
+
+  /** Ends the running statement, if there is one. */
+  void interrupt(String reason) {
+    if (leaveShortPath()) {
+      drive();
+    }
+    if (conversation != null && !closing) {
+      conversation.cancel(reason);
+      drive();
+    }
   }
 
   void retire() {
@@ -138,7 +164,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     return retiring;
   }
 
-  private void drive() {
+  void drive() {
     // A write can make room, and so come back here, while a turn is under way.
     driveAgain = true;
     if (driving) {
@@ -159,7 +185,18 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Returns whether a query was under way, whose input is now in the inbox. */
+  private boolean leaveShortPath() {
+    byte[] input = shortPath == null ? null : shortPath.leave();
+    if (input != null) {
+      in.add(channel.alloc(), channel.alloc().ioBuffer(input.length).writeBytes(input));
+      requireNonNull(conversation).inputArrived();
+    }
+    return input != null;
+  }
+
   private void takeTurn() {
+    leaveShortPath();
     if (login != null) {
       Startup request = login.advance();
       fixedBytes = CONNECTION_BYTES + (Login.isEncrypted(channel) ? TLS_BYTES : 0);
@@ -178,9 +215,23 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     in.releaseIfEmpty();
     chargeMemory();
     boolean wantsInput = !closing && !(login == null ? in.isFull() : in.hasReadAhead());
-    if (channel.config().isAutoRead() != wantsInput) {
-      channel.config().setAutoRead(wantsInput);
+    if (shortPath != null && !wantsInput) {
+      shortPath.setPolled(false);
+    } else if (shortPath != null && isAtRest()) {
+      shortPath.enter();
     }
+    boolean autoRead = wantsInput && (shortPath == null || !shortPath.isPolled());
+    if (channel.config().isAutoRead() != autoRead) {
+      channel.config().setAutoRead(autoRead);
+    }
+  }
+
+  private boolean isAtRest() {
+    return conversation != null
+        && conversation.isAtRest()
+        && in.isEmpty()
+        && out.isEmpty()
+        && channel.isWritable();
   }
 
   /** Ends the connection if there is no room, since neither buffer can be given up otherwise. */
@@ -216,6 +267,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     cancelKey = sessions.add(this);
     Session session = new Session(services, waiter, request.user(), request.settings());
     conversation = new Conversation(new Client(session, in, out), channel.eventLoop());
+    shortPath = new ShortPath(shared, this, channel, session);
     out.authenticated();
     out.cancelKey(cancelKey);
     conversation.readyForQuery();
@@ -231,6 +283,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         "FATAL",
         new SqlException(SqlState.ADMIN_SHUTDOWN, "this gateway is stopping; connect to another"));
     out.flush();
+    requireNonNull(shortPath).setPolled(false);
     channel.config().setAutoRead(true);
     channel.eventLoop().schedule(() -> channel.close(), LINGER.toMillis(), TimeUnit.MILLISECONDS);
   }

@@ -2,8 +2,6 @@ package io.tidemark.gateway.wire;
 
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.snapshots.Unit;
-import io.tidemark.gateway.admission.Admission;
-import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.session.Changes;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
@@ -175,11 +173,7 @@ final class Conversation implements AutoCloseable {
       return;
     }
     switch (type) {
-      case Message.BIND -> {
-        if (!extended.bind(message)) {
-          fail(Admission.REFUSAL);
-        }
-      }
+      case Message.BIND -> extended.bind(message);
       case Message.EXECUTE -> task = extended.execute(message);
       case Message.SYNC -> {
         skipping = false;
@@ -202,12 +196,7 @@ final class Conversation implements AutoCloseable {
   private void query(Message message) {
     String sql = message.string();
     message.end();
-    SqlText text = session.parse(sql, List.of());
-    if (session.admit(text)) {
-      task = new SimpleQuery(client, text);
-    } else {
-      fail(Admission.REFUSAL);
-    }
+    task = new SimpleQuery(client, session.parse(sql, List.of()));
   }
 
   private boolean endsWithReady() {
@@ -217,6 +206,7 @@ final class Conversation implements AutoCloseable {
   private void fail(SqlException error) {
     abandonTask();
     client.out().error("ERROR", session.changes().asReported(error));
+    session.confirmations().failed(error);
     session.fail();
     if (endsWithReady()) {
       readyForQuery();

@@ -2,7 +2,6 @@ package io.tidemark.gateway.wire;
 
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.format.BinaryFormat;
-import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Prepared;
@@ -41,23 +40,19 @@ final class ExtendedQuery {
   Task parse(Message message) {
     String name = message.string();
     String sql = message.string();
-    SqlType[] declared = new SqlType[message.uint16()];
-    Arrays.setAll(declared, _ -> WireType.parameterType(message.int32()));
-    message.end();
+    List<SqlType> declared = readDeclaredTypes(message);
     session.statements().makeRoomFor(name);
-    SqlText text = session.parse(sql, List.of(declared));
-    return new Preparing(name, new Planning(session, text, 0));
+    SqlText text = session.parse(sql, declared);
+    return new Preparing(
+        name, new Planning(session, text, 0, client.in().nextType() == Message.BIND));
   }
 
-  /** Returns false if the gateway is overloaded, which is too common to be worth an exception. */
-  boolean bind(Message message) {
+  void bind(Message message) {
     int bytes = message.body().readableBytes();
     String name = message.string();
     Prepared statement = session.statements().get(message.string());
-    if (!session.admit(statement.text())) {
-      return false;
-    }
-    Vector[] parameters = readParameters(message, statement.parameterTypes());
+    Vector[] parameters =
+        readParameters(message, statement.parameterTypes(), session.variables().current().zone());
     Formats results = Formats.read(message);
     message.end();
     if (statement.columns() != null) {
@@ -68,8 +63,7 @@ final class ExtendedQuery {
     long charge = name.isEmpty() && bytes < PORTAL_BYTES ? 0 : PORTAL_BYTES + (long) bytes;
     memory.add(charge);
     portals.put(name, new Portal(client, statement, parameters, results, charge));
-    client.out().signal(Outbox.Signal.BIND_COMPLETE);
-    return true;
+    client.out().signal(MessageWriter.Signal.BIND_COMPLETE);
   }
 
   void describe(Message message) {
@@ -95,7 +89,7 @@ final class ExtendedQuery {
     } else {
       session.statements().close(message.string());
     }
-    client.out().signal(Outbox.Signal.CLOSE_COMPLETE);
+    client.out().signal(MessageWriter.Signal.CLOSE_COMPLETE);
   }
 
   void closePortals() {
@@ -104,7 +98,15 @@ final class ExtendedQuery {
     memory.clear();
   }
 
-  private Vector[] readParameters(Message message, List<SqlType> types) {
+  /** Reads the rest of a Parse message. */
+  static List<SqlType> readDeclaredTypes(Message message) {
+    SqlType[] declared = new SqlType[message.uint16()];
+    Arrays.setAll(declared, _ -> WireType.parameterType(message.int32()));
+    message.end();
+    return List.of(declared);
+  }
+
+  static Vector[] readParameters(Message message, List<SqlType> types, Zone zone) {
     Formats formats = Formats.read(message);
     int count = message.uint16();
     if (count != types.size()) {
@@ -115,7 +117,6 @@ final class ExtendedQuery {
     formats.checkCovers(count, "parameters");
     Vector[] parameters = Batch.vectorsOf(types);
     InputLimit limit = new InputLimit();
-    Zone zone = session.variables().current().zone();
     for (int i = 0; i < count; i++) {
       int length = message.int32();
       if (length == NULL_LENGTH) {
@@ -176,7 +177,7 @@ final class ExtendedQuery {
       }
       session.textDone();
       session.statements().put(name, prepared());
-      client.out().signal(Outbox.Signal.PARSE_COMPLETE);
+      client.out().signal(MessageWriter.Signal.PARSE_COMPLETE);
       close();
       return true;
     }
@@ -194,9 +195,7 @@ final class ExtendedQuery {
       if (planning.statementCount() == 0) {
         return new Prepared(planning.text(), List.of(), null);
       }
-      Plan plan = planning.plan();
-      List<SqlType> types = planning.constants() == null ? plan.parameterTypes() : List.of();
-      return new Prepared(planning.text(), types, plan.columns());
+      return Prepared.of(planning.text(), planning.plan());
     }
   }
 }

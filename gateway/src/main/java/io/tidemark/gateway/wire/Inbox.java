@@ -19,6 +19,13 @@ final class Inbox {
 
   private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
 
+  Inbox() {}
+
+  /** Makes an inbox for looking at bytes that stay their owner's. */
+  Inbox(ByteBuf borrowed) {
+    bytes = borrowed;
+  }
+
   void add(ByteBufAllocator allocator, ByteBuf more) {
     bytes.discardSomeReadBytes();
     bytes = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(allocator, bytes, more);

@@ -63,7 +63,7 @@ final class Portal implements Task {
         return false;
       }
       if (planning.statementCount() == 0) {
-        client.out().signal(Outbox.Signal.EMPTY_QUERY);
+        client.out().signal(MessageWriter.Signal.EMPTY_QUERY);
         return true;
       }
       Plan plan = planning.plan();
@@ -86,7 +86,7 @@ final class Portal implements Task {
       case BLOCKED -> {
         return false;
       }
-      case SUSPENDED -> client.out().signal(Outbox.Signal.PORTAL_SUSPENDED);
+      case SUSPENDED -> client.out().signal(MessageWriter.Signal.PORTAL_SUSPENDED);
       case DONE -> {
         client.out().commandComplete(running.tag());
         close();

@@ -115,7 +115,7 @@ final class Running implements AutoCloseable {
           }
           case Step.Done _ -> {
             if (execution instanceof CopyingOut) {
-              client.out().signal(Outbox.Signal.COPY_DONE);
+              client.out().signal(MessageWriter.Signal.COPY_DONE);
             }
             return Progress.DONE;
           }

@@ -46,7 +46,7 @@ final class SimpleQuery implements Task {
       return false;
     }
     if (lastTag == null) {
-      client.out().signal(Outbox.Signal.EMPTY_QUERY);
+      client.out().signal(MessageWriter.Signal.EMPTY_QUERY);
     } else {
       client.out().commandComplete(lastTag);
     }

@@ -74,7 +74,7 @@ final class Greeter extends SimpleChannelInboundHandler<ByteBuf> {
         .deregister()
         .addListener(_ ->
             sockets
-                .nextLoop(Traffic.of(hello.channel()))
+                .readerOf(hello.channel())
                 .register(socket)
                 .addListener(_ -> socket.writeAndFlush(Hello.answer(""))));
   }

@@ -1,6 +1,7 @@
 package io.tidemark.runtime.net;
 
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
@@ -92,6 +93,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   /** From now on, nodes with empty folders do not join the cluster through this one. */
   public void announceStop() {
     stopping = true;
+  }
+
+  /** Reads a channel's new connections on the receiver's own loop, which saves it a hand-over. */
+  public void readOn(Channel channel, EventLoop loop) {
+    sockets.readOn(channel, loop);
   }
 
   @Override

@@ -19,12 +19,14 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Linux;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,7 @@ final class Sockets implements AutoCloseable {
   private final boolean epoll = Epoll.isAvailable();
   private final Map<Traffic, EventLoopGroup> groups = new EnumMap<>(Traffic.class);
 
+  private final Map<Channel, EventLoop> readers = new ConcurrentHashMap<>();
   private final @Nullable PeerTls tls;
 
   Sockets(@Nullable PeerTls tls) {
@@ -69,6 +72,16 @@ final class Sockets implements AutoCloseable {
     long nanos = period.toNanos();
     var _ =
         loop.schedule(task, nanos - Math.floorMod(System.nanoTime(), nanos), TimeUnit.NANOSECONDS);
+  }
+
+  /** Has connections that are accepted from now on read on a loop of the receiver's own. */
+  void readOn(Channel channel, EventLoop loop) {
+    readers.put(channel, loop);
+  }
+
+  EventLoop readerOf(Channel channel) {
+    EventLoop own = readers.get(channel);
+    return own == null || own.isShuttingDown() ? nextLoop(Traffic.of(channel)) : own;
   }
 
   EventLoop nextLoop(Traffic traffic) {

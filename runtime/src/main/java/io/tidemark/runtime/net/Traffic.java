@@ -34,7 +34,7 @@ enum Traffic {
   static Traffic of(Channel channel) {
     return switch (channel) {
       case RAFT, COORDINATOR, WORKER, GATEWAY, MEMBERSHIP -> CONTROL;
-      case REQUEST, RESPONSE -> QUERY;
+      case REQUEST, RESPONSE, CONFIRM, CONFIRMED -> QUERY;
       case DATA, COPY -> BULK;
     };
   }

@@ -3,7 +3,6 @@ package io.tidemark.runtime.system;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Loop;
-import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
 import io.tidemark.runtime.ReservingDisk;
 import io.tidemark.runtime.net.Address;
@@ -148,7 +147,7 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   }
 
   @Override
-  public Network network() {
+  public NettyNetwork network() {
     return network;
   }
 

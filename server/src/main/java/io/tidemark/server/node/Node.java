@@ -7,6 +7,7 @@ import io.tidemark.coordinator.OriginFile;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.GatewayLimits;
 import io.tidemark.protocol.Role;
+import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.net.Creation;
 import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.server.backup.Restore;
@@ -86,6 +87,7 @@ public final class Node implements AutoCloseable {
                   GatewayLimits.of(config.lanes(), config.roles().contains(Role.WORKER)),
                   config.credentials() == null ? null : config.credentials().security(),
                   StandardConnectors::validate));
+      gateway.ifPresent(sql -> platform.network().readOn(Channel.CONFIRMED, sql.firstLoop()));
       if (gateway.isPresent() && config.roles().contains(Role.WORKER)) {
         platform.putQueriesFirst();
       }

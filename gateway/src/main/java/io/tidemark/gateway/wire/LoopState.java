@@ -1,0 +1,41 @@
+package io.tidemark.gateway.wire;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
+import io.tidemark.gateway.session.Services;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What the connections of one event loop share. It belongs to that loop. */
+public final class LoopState {
+  private static final int MAX_SHARED = 1024;
+
+  final Services services;
+  final EventLoop loop;
+  final ShortReplies replies;
+
+  /** Is null without epoll, and Netty then reads every socket. */
+  final @Nullable Poller poller;
+
+  private final Map<Object, Object> shared = new HashMap<>();
+
+  public LoopState(Services services, EventLoop loop, boolean epoll) {
+    this.services = services;
+    this.loop = loop;
+    replies = new ShortReplies(services.rounds(), epoll);
+    poller = epoll ? new Poller((IoEventLoop) loop, services.rounds().pace()) : null;
+  }
+
+  /**
+   * Returns one instance for all equal values. What thousands of connections have in common then
+   * stays in the CPU's cache.
+   */
+  @SuppressWarnings("unchecked") // Only a record of the same class is equal.
+  <T extends Record> T share(T value) {
+    if (shared.size() == MAX_SHARED) {
+      shared.clear();
+    }
+    return (T) shared.computeIfAbsent(value, _ -> value);
+  }
+}

@@ -1,0 +1,243 @@
+package io.tidemark.gateway.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tidemark.gateway.copy.CopyWriter;
+import io.tidemark.gateway.format.BinaryFormat;
+import io.tidemark.gateway.session.Prepared;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.WireType;
+import io.tidemark.types.text.TextFormat;
+import io.tidemark.types.text.Zone;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the server's messages into a buffer. */
+abstract class MessageWriter {
+  private static final ThreadLocal<BytesVector> SCRATCH = ThreadLocal.withInitial(BytesVector::new);
+
+  ByteBuf out = Unpooled.EMPTY_BUFFER;
+
+  /** Where the last whole message ends. An error may interrupt the one after it. */
+  int complete;
+
+  /** Is called for the first message after {@link #out} has been emptied. */
+  abstract ByteBuf newBuffer();
+
+  /** Is called after a message that the client waits for. */
+  abstract void flushSoon();
+
+  /** Answers a request for encryption, with a lone byte and no message around it. */
+  void answerEncryption(boolean accepted) {
+    buffer().writeByte(accepted ? 'S' : 'N');
+    complete = out.writerIndex();
+    flushSoon();
+  }
+
+  void negotiateProtocol(int version, List<String> unknownOptions) {
+    begin('v').writeInt(version).writeInt(unknownOptions.size());
+    unknownOptions.forEach(this::string);
+    end();
+  }
+
+  void askForPassword(List<String> mechanisms) {
+    begin('R').writeInt(10);
+    mechanisms.forEach(this::string);
+    out.writeByte(0);
+    end();
+    flushSoon();
+  }
+
+  void challenge(String text) {
+    begin('R').writeInt(11).writeCharSequence(text, StandardCharsets.UTF_8);
+    end();
+    flushSoon();
+  }
+
+  void acceptPassword(String signature) {
+    begin('R').writeInt(12).writeCharSequence(signature, StandardCharsets.UTF_8);
+    end();
+  }
+
+  void authenticated() {
+    begin('R').writeInt(0);
+    end();
+  }
+
+  void cancelKey(long key) {
+    begin('K').writeLong(key);
+    end();
+  }
+
+  void parameterStatus(String name, String value) {
+    begin('S');
+    string(name);
+    string(value);
+    end();
+  }
+
+  void readyForQuery(Session.Status status) {
+    begin('Z')
+        .writeByte(
+            switch (status) {
+              case IMPLICIT -> 'I';
+              case IN_BLOCK -> 'T';
+              case FAILED -> 'E';
+            });
+    end();
+    flushSoon();
+  }
+
+  /** The messages that have no fields. */
+  enum Signal {
+    PARSE_COMPLETE('1'),
+    BIND_COMPLETE('2'),
+    CLOSE_COMPLETE('3'),
+    COPY_DONE('c'),
+    EMPTY_QUERY('I'),
+    NO_DATA('n'),
+    PORTAL_SUSPENDED('s');
+
+    private final char type;
+
+    Signal(char type) {
+      this.type = type;
+    }
+  }
+
+  void signal(Signal signal) {
+    begin(signal.type);
+    end();
+  }
+
+  void commandComplete(String tag) {
+    begin('C');
+    string(tag);
+    end();
+  }
+
+  void parameterDescription(List<SqlType> types) {
+    begin('t').writeShort(types.size());
+    types.forEach(type -> out.writeInt(WireType.oidOf(type)));
+    end();
+  }
+
+  void rowDescription(@Nullable List<Column> columns, Formats formats) {
+    if (columns == null) {
+      signal(Signal.NO_DATA);
+      return;
+    }
+    begin('T').writeShort(columns.size());
+    for (int i = 0; i < columns.size(); i++) {
+      SqlType type = columns.get(i).type();
+      string(columns.get(i).name());
+      out.writeInt(0).writeShort(0); // No table, and no position in one.
+      out.writeInt(WireType.oidOf(type)).writeShort(WireType.sizeOf(type));
+      out.writeInt(WireType.modifierOf(type)).writeShort(formats.isBinary(i) ? 1 : 0);
+    }
+    end();
+  }
+
+  void dataRow(List<Column> columns, Formats formats, Zone zone, Batch batch, int row) {
+    begin('D').writeShort(columns.size());
+    for (int i = 0; i < columns.size(); i++) {
+      SqlType type = columns.get(i).type();
+      Vector vector = batch.column(i);
+      if (formats.isBinary(i) || vector.isNull(row)) {
+        BinaryFormat.write(type, vector, row, out);
+      } else {
+        BytesVector text = SCRATCH.get();
+        text.clear();
+        TextFormat.format(type, vector, row, zone, text);
+        out.writeInt(text.lengths[0]).writeBytes(text.data, text.starts[0], text.lengths[0]);
+      }
+    }
+    end();
+  }
+
+  void startCopyIn(int columnCount) {
+    startCopy('G', columnCount);
+    flushSoon();
+  }
+
+  void startCopyOut(CopyWriter writer) {
+    startCopy('H', writer.columnCount());
+    if (writer.hasHeader()) {
+      writer.writeHeader(begin('d'));
+      end();
+    }
+  }
+
+  void copyRow(CopyWriter writer, Batch batch, int row) {
+    writer.writeRow(batch, row, begin('d'));
+    end();
+  }
+
+  /** Returns the messages that an action writes, for other connections to {@link #repeat}. */
+  byte[] record(Runnable writing) {
+    int start = complete;
+    writing.run();
+    return ByteBufUtil.getBytes(out, start, complete - start);
+  }
+
+  void repeat(byte[] messages) {
+    complete = buffer().writeBytes(messages).writerIndex();
+  }
+
+  void error(String severity, SqlException error) {
+    Metrics.ERRORS.labelValues(error.state().code()).inc();
+    begin('E');
+    field('S', severity);
+    field('V', severity);
+    field('C', error.state().code());
+    field('M', error.getMessage());
+    if (error.getMessage().equals(Prepared.RESULT_CHANGED)) {
+      // The name of the routine in PostgreSQL, by which drivers recognise this error.
+      field('R', "RevalidateCachedQuery");
+    }
+    out.writeByte(0);
+    end();
+    flushSoon();
+  }
+
+  private void startCopy(char type, int columnCount) {
+    // Zero means text, first for the whole and then for each column.
+    begin(type).writeByte(0).writeShort(columnCount).writeZero(Short.BYTES * columnCount);
+    end();
+  }
+
+  private void field(char code, String value) {
+    out.writeByte(code);
+    // A message may quote bad input, in which a zero would end the field early.
+    string(value.replace('\0', ' '));
+  }
+
+  private void string(String text) {
+    out.writeCharSequence(text, StandardCharsets.UTF_8);
+    out.writeByte(0);
+  }
+
+  private ByteBuf buffer() {
+    if (out.capacity() == 0) {
+      out = newBuffer();
+    }
+    return out.writerIndex(complete);
+  }
+
+  private ByteBuf begin(char type) {
+    return buffer().writeByte(type).writeInt(0);
+  }
+
+  private void end() {
+    out.setInt(complete + 1, out.writerIndex() - complete - 1);
+    complete = out.writerIndex();
+  }
+}

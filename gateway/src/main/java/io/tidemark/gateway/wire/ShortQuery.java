@@ -1,0 +1,198 @@
+package io.tidemark.gateway.wire;
+
+import static java.util.Objects.requireNonNull;
+
+import io.prometheus.metrics.model.snapshots.Unit;
+import io.tidemark.client.Cluster;
+import io.tidemark.client.Snapshot;
+import io.tidemark.gateway.execution.Execution;
+import io.tidemark.gateway.execution.Executions;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.gateway.session.Waiter;
+import io.tidemark.query.Step;
+import io.tidemark.types.Batch;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a {@link ShortRequest}, from its confirmation to its reply. */
+final class ShortQuery implements Cluster.Confirmation {
+  private static final int MAX_TURNS = 2;
+
+  private final LoopState shared;
+  private final ShortPath path;
+  private final ShortPath.Profile profile;
+  private final ShortRequest request;
+  private final byte[] input;
+  private final long beganNanos = System.nanoTime();
+  private @Nullable Future<?> timeout;
+  private @Nullable Execution execution;
+  private long rowsWritten;
+  private int turns;
+  private boolean over;
+
+  ShortQuery(
+      LoopState shared,
+      ShortPath path,
+      ShortPath.Profile profile,
+      ShortRequest request,
+      byte[] input) {
+    this.shared = shared;
+    this.path = path;
+    this.profile = profile;
+    this.request = request;
+    this.input = input;
+  }
+
+  void start() {
+    Duration limit = profile.statementTimeout();
+    if (!limit.isZero()) {
+      timeout = shared.loop.schedule(path::timeOut, limit.toNanos(), TimeUnit.NANOSECONDS);
+    }
+    shared.services.rounds().confirm(this, request.plan().usesShards(), 0);
+  }
+
+  /** Gives the query up, which has had no effect, and returns the input that asked for it. */
+  byte[] abandon() {
+    end();
+    return input;
+  }
+
+  @Override
+  public void confirmed(Snapshot snapshot) {
+    if (over) {
+      return;
+    }
+    if (snapshot.catalog().version() != request.catalogVersion()) {
+      path.handOver(false);
+      return;
+    }
+    acknowledge();
+    try {
+      execution =
+          Executions.startShortQuery(
+              shared.services.cluster(),
+              profile.user(),
+              profile.maxStaleness(),
+              request.plan(),
+              snapshot,
+              request.parameters());
+    } catch (RuntimeException | StackOverflowError e) {
+      fail(Waiter.forClient(e));
+      return;
+    }
+    advance(execution, request.described());
+  }
+
+  @Override
+  public void failed(SqlException cause) {
+    if (!over) {
+      acknowledge();
+      fail(cause);
+    }
+  }
+
+  private void acknowledge() {
+    if (request.parsed() != null) {
+      shared.replies.signal(MessageWriter.Signal.PARSE_COMPLETE);
+    }
+    if (request.bound()) {
+      shared.replies.signal(MessageWriter.Signal.BIND_COMPLETE);
+    }
+  }
+
+  private void advance(Execution running, boolean describes) {
+    ShortReplies out = shared.replies;
+    List<Column> columns = requireNonNull(request.plan().columns());
+    try {
+      if (describes) {
+        out.rowDescription(columns, request.formats());
+      }
+      while (rowsWritten < request.maxRows()) {
+        switch (running.next()) {
+          case Step.Rows(Batch rows) -> {
+            for (int row = 0; row < rows.size() && rowsWritten < request.maxRows(); row++) {
+              out.dataRow(columns, request.formats(), profile.zone(), rows, row);
+              rowsWritten++;
+            }
+            if (out.length() > ShortReplies.MAX_REPLY_BYTES) {
+              handOverAsLong();
+              return;
+            }
+          }
+          case Step.Wait(CompletableFuture<?> ready) -> {
+            await(running, ready);
+            return;
+          }
+          case Step.Done _ -> {
+            out.commandComplete(running.tag(rowsWritten));
+            finish();
+            return;
+          }
+        }
+      }
+      out.signal(MessageWriter.Signal.PORTAL_SUSPENDED);
+      finish();
+    } catch (SqlException e) {
+      fail(e);
+    } catch (RuntimeException | StackOverflowError _) {
+      // Mostly a row that overflows the buffer. Anything else fails there again, and is reported.
+      handOverAsLong();
+    }
+  }
+
+  private void await(Execution running, CompletableFuture<?> ready) {
+    // A query that has used up a turn also waits for a future that is done.
+    if (ready.isDone() && ++turns > MAX_TURNS) {
+      handOverAsLong();
+      return;
+    }
+    byte[] written = shared.replies.withdraw();
+    Runnable resume =
+        () -> {
+          if (!over) {
+            shared.replies.repeat(written);
+            advance(running, false);
+          }
+        };
+    var _ = ready.whenComplete((_, _) -> shared.services.rounds().execute(resume));
+  }
+
+  private void handOverAsLong() {
+    shared.replies.withdraw();
+    path.handOver(true);
+  }
+
+  private void fail(SqlException error) {
+    if (error.getMessage().length() > ShortReplies.MAX_REPLY_BYTES / 8) {
+      handOverAsLong();
+      return;
+    }
+    shared.replies.error("ERROR", error);
+    path.failed(error);
+    finish();
+  }
+
+  private void finish() {
+    end();
+    Metrics.REQUESTS.observe(Unit.nanosToSeconds(System.nanoTime() - beganNanos));
+    shared.replies.readyForQuery(Session.Status.IMPLICIT);
+    path.answered(request.parsed());
+    shared.replies.finish(path);
+  }
+
+  private void end() {
+    over = true;
+    if (timeout != null) {
+      timeout.cancel(false);
+    }
+    if (execution != null) {
+      execution.close();
+    }
+  }
+}

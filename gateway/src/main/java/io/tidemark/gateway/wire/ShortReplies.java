@@ -1,0 +1,84 @@
+package io.tidemark.gateway.wire;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.unix.Buffer;
+import io.tidemark.gateway.session.Rounds;
+import io.tidemark.types.InvariantViolation;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The replies to one event loop's short queries. They share a buffer until the round's end. */
+final class ShortReplies extends MessageWriter {
+  /** A longer reply needs flow control, which only a connection's own {@link Outbox} has. */
+  static final int MAX_REPLY_BYTES = 32 << 10;
+
+  private static final int MAX_REPLIES = 64;
+  private static final int BUFFER_BYTES = 4 * MAX_REPLY_BYTES;
+
+  private final Rounds rounds;
+  private final Runnable sending = this::send;
+  private final ByteBuffer memory = ByteBuffer.allocateDirect(BUFFER_BYTES);
+  private final long address;
+  private final @Nullable ShortPath[] recipients = new ShortPath[MAX_REPLIES];
+  private final int[] ends = new int[MAX_REPLIES];
+  private int count;
+  private int start;
+
+  /** Takes whether replies may go to sockets directly, which needs Netty's native library. */
+  ShortReplies(Rounds rounds, boolean direct) {
+    this.rounds = rounds;
+    address = direct ? Buffer.memoryAddress(memory) : 0;
+    out = Unpooled.wrappedBuffer(memory).clear();
+  }
+
+  @Override
+  ByteBuf newBuffer() {
+    throw new InvariantViolation("the one buffer is never given away");
+  }
+
+  @Override
+  void flushSoon() {}
+
+  /** Returns the length of the reply that is being written. */
+  int length() {
+    return complete - start;
+  }
+
+  /** Takes back the reply that is being written. */
+  byte[] withdraw() {
+    byte[] written = ByteBufUtil.getBytes(out, start, length());
+    complete = start;
+    return written;
+  }
+
+  /** Ends the reply that is being written. */
+  void finish(ShortPath recipient) {
+    if (count == 0) {
+      rounds.flush(sending);
+    }
+    recipients[count] = recipient;
+    ends[count++] = complete;
+    start = complete;
+    if (count == MAX_REPLIES || complete > BUFFER_BYTES / 2) {
+      send();
+    }
+  }
+
+  private void send() {
+    try {
+      for (int i = 0; i < count; i++) {
+        requireNonNull(recipients[i]).send(out, address, i == 0 ? 0 : ends[i - 1], ends[i]);
+      }
+    } finally {
+      Arrays.fill(recipients, 0, count, null);
+      count = 0;
+      start = 0;
+      complete = 0;
+    }
+  }
+}
