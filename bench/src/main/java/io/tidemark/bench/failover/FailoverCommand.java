@@ -26,7 +26,7 @@ public final class FailoverCommand implements Callable<Integer> {
   @Option(
       names = "--fault",
       description =
-          "KILL, TERM, PAUSE or WIPE: does this to each local node in turn. Default: the faults are left to you.")
+          "KILL, TERM, PAUSE or WIPE: does this to each local node in turn. KILL_ALL: kills them all. Default: the faults are left to you.")
   private @Nullable Fault fault;
 
   @Option(

@@ -11,12 +11,16 @@ public enum Fault {
   PAUSE,
 
   /** A kill that takes the disk with it. */
-  WIPE;
+  WIPE,
+
+  /** A kill of all nodes at once. */
+  KILL_ALL;
 
   /** Takes the node away, and brings it back after the time. */
   public void inflict(LocalCluster cluster, int node, Duration away) throws InterruptedException {
     switch (this) {
       case KILL -> cluster.kill(node);
+      case KILL_ALL -> cluster.killAll();
       case TERM -> cluster.stop(node);
       case PAUSE -> cluster.pause(node);
       case WIPE -> {
@@ -28,7 +32,7 @@ public enum Fault {
       Thread.sleep(away);
     } finally {
       switch (this) {
-        case KILL, TERM, WIPE -> cluster.restart();
+        case KILL, TERM, WIPE, KILL_ALL -> cluster.restart();
         case PAUSE -> cluster.resume(node);
       }
     }

@@ -32,32 +32,30 @@ final class Homes {
   private final List<Host> hosts = new ArrayList<>();
   private final Map<List<Host>, CopySet> sets = new LinkedHashMap<>();
   private final int copies;
+  private final double fairLoad;
   private final int longestRun;
   private int moves;
 
-  /** Where a worker stands, and its share of the copies relative to the others'. */
-  record Site(String zone, String machine, int weight) {}
+  /** Where a worker stands. */
+  record Site(String zone, String machine) {}
 
   private static final class Host {
     final NodeId node;
     final int number;
     final int zone;
     final int machine;
-    final int weight;
     final SequencedSet<CopySet> sets = new LinkedHashSet<>();
     int load;
-    double fairLoad;
 
-    Host(NodeId node, int number, int zone, int machine, int weight) {
+    Host(NodeId node, int number, int zone, int machine) {
       this.node = node;
       this.number = number;
       this.zone = zone;
       this.machine = machine;
-      this.weight = weight;
     }
 
-    double level(int added) {
-      return (load + added) / (double) weight;
+    int level(int added) {
+      return load + added;
     }
   }
 
@@ -81,13 +79,11 @@ final class Homes {
     sites.forEach((node, site) -> {
       int zone = zones.computeIfAbsent(site.zone, _ -> hosts.size());
       int machine = machines.computeIfAbsent(site.machine, _ -> hosts.size());
-      hosts.add(new Host(node, hosts.size(), zone, machine, site.weight));
+      hosts.add(new Host(node, hosts.size(), zone, machine));
       byNode.put(node, hosts.getLast());
     });
     copies = Math.min(ShardPlacement.COPIES, hosts.size());
-    double perWeight =
-        (double) copies * current.size() / hosts.stream().mapToInt(host -> host.weight).sum();
-    hosts.forEach(host -> host.fairLoad = perWeight * host.weight);
+    fairLoad = (double) copies * current.size() / hosts.size();
     longestRun = Math.ceilDiv(copies * current.size(), hosts.size() * SETS_PER_WORKER);
     for (int shard = 0; shard < current.size(); shard++) {
       add(shard, current.get(shard).stream().filter(byNode::containsKey).map(byNode::get).toList());
@@ -175,14 +171,14 @@ final class Homes {
     int run =
         Math.min(
             longestRun,
-            Math.min(room(target), Math.max(1, from.load - (int) Math.ceil(from.fairLoad))));
+            Math.min(room(target), Math.max(1, from.load - (int) Math.ceil(fairLoad))));
     move(source, with(source.without(from), target), run);
     return true;
   }
 
   /** Of two moves to equally empty workers, the one from the smaller set may do away with it. */
   private static boolean isBetter(CopySet set, Host to, @Nullable CopySet other, Host otherTo) {
-    int order = Double.compare(to.level(1), otherTo.level(1));
+    int order = Integer.compare(to.level(1), otherTo.level(1));
     return order < 0 || (order == 0 && other != null && set.shards.size() < other.shards.size());
   }
 
@@ -190,14 +186,14 @@ final class Homes {
   private Host best(List<Host> others) {
     Host best = hosts.getFirst();
     int bestCloseness = Integer.MAX_VALUE;
-    double bestLevel = 0;
+    int bestLevel = 0;
     // Ties go by where the search starts, so that a worker's sets have different partners.
     int start =
         Math.floorMod(
             Long.hashCode((moves + 1) * 0x9E3779B97F4A7C15L + others.size()), hosts.size());
     for (int i = 0; i < hosts.size(); i++) {
       Host host = hosts.get(start + i < hosts.size() ? start + i : start + i - hosts.size());
-      double level = host.level(1);
+      int level = host.level(1);
       if (bestCloseness > 0 || level < bestLevel) {
         int closeness = closeness(host, others);
         if (closeness < bestCloseness || (closeness == bestCloseness && level < bestLevel)) {
@@ -223,12 +219,12 @@ final class Homes {
     return closeness;
   }
 
-  private static int room(Host host) {
-    return Math.max(1, (int) host.fairLoad - host.load);
+  private int room(Host host) {
+    return Math.max(1, (int) fairLoad - host.load);
   }
 
   private static Comparator<Host> busiestFirst() {
-    return (a, b) -> Double.compare(b.level(0), a.level(0));
+    return (a, b) -> Integer.compare(b.level(0), a.level(0));
   }
 
   private static List<Host> with(List<Host> hosts, Host added) {

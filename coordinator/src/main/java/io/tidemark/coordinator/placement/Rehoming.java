@@ -125,7 +125,7 @@ final class Rehoming {
     SortedMap<NodeId, Homes.Site> now = new TreeMap<>();
     for (NodeId node : usable) {
       WorkerStatus status = workers.status(node);
-      now.put(node, new Homes.Site(status.zone(), status.machine(), 100));
+      now.put(node, new Homes.Site(status.zone(), status.machine()));
       if (known.add(node)) {
         joinedNanos = clock.nanos();
       }

@@ -60,7 +60,7 @@ class HomesTest {
     List<List<NodeId>> homes = fresh(64, sites);
     assertApart(homes, sites, 2);
 
-    sites.put(new NodeId("far"), new Homes.Site("far", "far", 100));
+    sites.put(new NodeId("far"), new Homes.Site("far", "far"));
 
     assertApart(Homes.spread(homes, sites), sites, 3);
   }
@@ -93,7 +93,7 @@ class HomesTest {
               sites.put(
                   new NodeId("w" + i),
                   new Homes.Site(
-                      "z" + i / 2 % zones, "m" + i / 2, random.nextInt(4) == 0 ? 30 : 100)));
+                      "z" + i / 2 % zones, "m" + i / 2)));
 
       homes = Homes.spread(homes, sites);
 
@@ -134,7 +134,7 @@ class HomesTest {
     SortedMap<NodeId, Homes.Site> sites = new TreeMap<>();
     for (int i = 0; i < workers; i++) {
       int machine = i / perMachine;
-      sites.put(new NodeId("w" + i), new Homes.Site("z" + machine % zones, "m" + machine, 100));
+      sites.put(new NodeId("w" + i), new Homes.Site("z" + machine % zones, "m" + machine));
     }
     return sites;
   }
