@@ -34,6 +34,8 @@ final class SystemRows {
           SystemRows::sources,
           SystemRelations.PROGRESS.id(),
           SystemRows::progress,
+          SystemRelations.DECISIONS.id(),
+ SystemRows::decisions,
           SystemRelations.STORAGE.id(),
           SystemRows::storage,
           SystemRelations.PINS.id(),
@@ -78,6 +80,12 @@ final class SystemRows {
               joined(work.hotShards().keySet())));
     }
     return batch(SystemRelations.PROGRESS, rows);
+  }
+
+  private static Batch decisions(ClusterReport report) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    report.decisions().forEach(made -> rows.add(row(made.name(), made.node(), made.value())));
+    return batch(SystemRelations.DECISIONS, rows);
   }
 
   private static Batch storage(ClusterReport report) {

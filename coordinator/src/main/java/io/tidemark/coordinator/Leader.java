@@ -1,5 +1,8 @@
 package io.tidemark.coordinator;
 
+import java.util.ArrayList;
+import java.util.List;
+import io.tidemark.protocol.ClusterReport.Decision;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.epochs.BuildMeter;
@@ -162,6 +165,25 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   /** Returns the nodes that the next commit waits for, if it is due. */
   Set<NodeId> stragglers() {
     return driver().map(driver -> driver.holdup().stragglers().keySet()).orElse(Set.of());
+  }
+
+  /** Returns the present output of each controller. */
+  List<Decision> decisions() {
+    long lagMillis = state.history().latest().lagMillis();
+    List<Decision> all = new ArrayList<>();
+    all.add(new Decision("lag_millis", null, lagMillis));
+    all.add(new Decision("behind", null, tempo().isBehind(lagMillis) ? 1 : 0));
+    all.add(new Decision("generation", null, state.placement().generation()));
+    all.add(new Decision("patience_millis", null, stalls.patienceNanos(tempo()) / 1_000_000));
+    all.addAll(pacing.decisions(workers.worstStrain()));
+    for (Placement.Member member : state.placement().members()) {
+      all.add(new Decision("weight", member.node(), member.weight()));
+      all.add(new Decision("partitions", member.node(), readers.countOf(member.node())));
+    }
+    for (NodeId node : workers.up()) {
+      all.add(new Decision("probation_seconds", node, supervisor.trust().probation(node).toSeconds()));
+    }
+    return all;
   }
 
   BuildMeter meter() {

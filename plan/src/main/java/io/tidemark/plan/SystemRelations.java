@@ -78,6 +78,15 @@ public final class SystemRelations {
               new Column("weight", SqlType.INTEGER),
               new Column("hot_shards", SqlType.TEXT)));
 
+  public static final Relation.Virtual DECISIONS =
+      new Relation.Virtual(
+          new RelationId(23),
+          "tidemark.decisions",
+          List.of(
+              new Column("name", SqlType.TEXT),
+              new Column("node", SqlType.TEXT),
+              new Column("value", SqlType.BIGINT)));
+
   public static final Relation.Virtual STORAGE =
       new Relation.Virtual(
           new RelationId(21),
@@ -159,6 +168,7 @@ public final class SystemRelations {
           NODES,
           SOURCES,
           PROGRESS,
+ DECISIONS,
           STORAGE,
           PINS,
           BUILDS,

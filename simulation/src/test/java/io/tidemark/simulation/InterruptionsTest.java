@@ -86,6 +86,9 @@ class InterruptionsTest {
 
     assertThat(longestGap()).isLessThan(UNNOTICED);
     assertThat(generations()).isZero();
+    String decided = "SELECT name, sum(value) FROM tidemark.decisions WHERE name IN ('behind', 'partitions') GROUP BY name";
+    assertThat(await(session().query(decided, await(session().latest()))))
+        .containsExactly("behind 0", "partitions 7");
   }
 
   @ParameterizedTest

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.List;
+import io.tidemark.protocol.ClusterReport.Decision;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.Tempo;
 import io.tidemark.protocol.ToCoordinator.Strain;
@@ -48,6 +50,13 @@ public final class Pacing {
   /** Returns how many times its normal length an epoch is. */
   int stretch() {
     return deepBacklog ? 2 : 1;
+  }
+
+  public List<Decision> decisions(Strain worst) {
+    return List.of(
+        new Decision("events_per_lane", null, eventsPerLane(worst)),
+        new Decision("backfill_events_per_lane", null, replayBudget(worst)),
+        new Decision("backfill_shards", null, builds.shardsPerLoad()));
   }
 
   BuildPacing builds() {
