@@ -35,7 +35,7 @@ final class SystemRows {
           SystemRelations.PROGRESS.id(),
           SystemRows::progress,
           SystemRelations.DECISIONS.id(),
- SystemRows::decisions,
+          SystemRows::decisions,
           SystemRelations.STORAGE.id(),
           SystemRows::storage,
           SystemRelations.PINS.id(),

@@ -1,8 +1,5 @@
 package io.tidemark.coordinator;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.tidemark.protocol.ClusterReport.Decision;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.epochs.BuildMeter;
@@ -21,6 +18,7 @@ import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.History;
 import io.tidemark.coordinator.state.LogRecord;
+import io.tidemark.protocol.ClusterReport.Decision;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Origin;
 import io.tidemark.protocol.Placement;
@@ -33,7 +31,9 @@ import io.tidemark.runtime.Platform;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -181,7 +181,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       all.add(new Decision("partitions", member.node(), readers.countOf(member.node())));
     }
     for (NodeId node : workers.up()) {
-      all.add(new Decision("probation_seconds", node, supervisor.trust().probation(node).toSeconds()));
+      all.add(
+          new Decision("probation_seconds", node, supervisor.trust().probation(node).toSeconds()));
     }
     return all;
   }

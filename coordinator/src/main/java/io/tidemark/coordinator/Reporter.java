@@ -80,7 +80,7 @@ final class Reporter {
             .map(source -> source(source, state, leader.watch()))
             .toList(),
         progress(state.placement(), leader.stragglers()),
- leader.decisions(),
+        leader.decisions(),
         storage(state.history().newestCatalog()),
         pins(state.history()),
         leader.meter().report());

@@ -168,7 +168,7 @@ public final class SystemRelations {
           NODES,
           SOURCES,
           PROGRESS,
- DECISIONS,
+          DECISIONS,
           STORAGE,
           PINS,
           BUILDS,

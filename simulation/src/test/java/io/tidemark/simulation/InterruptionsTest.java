@@ -86,7 +86,8 @@ class InterruptionsTest {
 
     assertThat(longestGap()).isLessThan(UNNOTICED);
     assertThat(generations()).isZero();
-    String decided = "SELECT name, sum(value) FROM tidemark.decisions WHERE name IN ('behind', 'partitions') GROUP BY name";
+    String decided =
+        "SELECT name, sum(value) FROM tidemark.decisions WHERE name IN ('behind', 'partitions') GROUP BY name";
     assertThat(await(session().query(decided, await(session().latest()))))
         .containsExactly("behind 0", "partitions 7");
   }

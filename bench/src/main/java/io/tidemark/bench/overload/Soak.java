@@ -15,7 +15,8 @@ import java.util.function.ToLongFunction;
 final class Soak implements Trouble {
   static final Duration SHORTEST = Duration.ofMinutes(4);
 
-  private static final List<Fault> FAULTS = List.of(Fault.KILL, Fault.TERM, Fault.PAUSE, Fault.WIPE);
+  private static final List<Fault> FAULTS =
+      List.of(Fault.KILL, Fault.TERM, Fault.PAUSE, Fault.WIPE);
   private static final int LONGEST_AWAY_SECONDS = 25;
   private static final Duration CALM = Duration.ofSeconds(45);
   private static final Duration CALM_END = Duration.ofSeconds(100);

@@ -1,11 +1,11 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.List;
 import io.tidemark.protocol.ClusterReport.Decision;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.Tempo;
 import io.tidemark.protocol.ToCoordinator.Strain;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**

@@ -170,8 +170,7 @@ final class Homes {
     }
     int run =
         Math.min(
-            longestRun,
-            Math.min(room(target), Math.max(1, from.load - (int) Math.ceil(fairLoad))));
+            longestRun, Math.min(room(target), Math.max(1, from.load - (int) Math.ceil(fairLoad))));
     move(source, with(source.without(from), target), run);
     return true;
   }

@@ -96,7 +96,9 @@ class ReadersTest {
 
   private void follow(int... weights) {
     readers.follow(
-        IntStream.range(0, weights.length).mapToObj(i -> new Member(node(i), 0, weights[i])).toList(),
+        IntStream.range(0, weights.length)
+            .mapToObj(i -> new Member(node(i), 0, weights[i]))
+            .toList(),
         List.of(SOURCE));
   }
 

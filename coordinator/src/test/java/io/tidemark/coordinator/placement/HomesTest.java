@@ -90,10 +90,7 @@ class HomesTest {
       random
           .ints(1 + random.nextInt(12), 0, 16)
           .forEach(i ->
-              sites.put(
-                  new NodeId("w" + i),
-                  new Homes.Site(
-                      "z" + i / 2 % zones, "m" + i / 2)));
+              sites.put(new NodeId("w" + i), new Homes.Site("z" + i / 2 % zones, "m" + i / 2)));
 
       homes = Homes.spread(homes, sites);
 
