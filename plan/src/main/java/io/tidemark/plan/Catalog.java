@@ -37,6 +37,10 @@ public record Catalog(
   public static final int FIRST_USER_ID = 1000;
   public static final Catalog EMPTY = new Catalog(0, FIRST_USER_ID, List.of());
 
+  public Catalog {
+    userRelations = RelationList.of(userRelations);
+  }
+
   /** Makes a catalog without builds or users. */
   public Catalog(long version, int nextId, List<Relation> userRelations) {
     this(version, nextId, userRelations, List.of(), List.of(), Collections.emptySortedMap());
@@ -54,15 +58,13 @@ public record Catalog(
 
   /** Finds a relation that statements may name, which one that is still building is not. */
   public Optional<Relation> find(String name) {
-    return relations()
-        .filter(relation -> relation.name().equals(name) && !relation.building())
-        .findFirst();
+    return Optional.ofNullable(indexed().find(name));
   }
 
   public Optional<Relation> find(RelationId id) {
     return SkippedRows.viewOf(id)
         .<Relation>map(SkippedRows::of)
-        .or(() -> relations().filter(relation -> relation.id().equals(id)).findFirst())
+        .or(() -> Optional.ofNullable(indexed().find(id)))
         .or(() -> id.value() < FIRST_USER_ID ? CatalogSchema.find(id) : Optional.empty());
   }
 
@@ -70,6 +72,16 @@ public record Catalog(
     return find(id)
         .orElseThrow(
             () -> new InvariantViolation("catalog %d has no relation %s".formatted(version, id)));
+  }
+
+  /** Returns the sources that users created. */
+  public List<Relation.Source> sources() {
+    return indexed().sources();
+  }
+
+  /** Returns whether a view that queries can see reads a relation directly. */
+  public boolean hasPublishedReader(RelationId id) {
+    return indexed().isReadByPublishedView(id);
   }
 
   /** Returns the indexes of a relation that queries may use. */
@@ -221,5 +233,9 @@ public record Catalog(
         builds,
         Stream.concat(others, Stream.ofNullable(user)).toList(),
         suspended);
+  }
+
+  private RelationList indexed() {
+    return RelationList.of(userRelations);
   }
 }
