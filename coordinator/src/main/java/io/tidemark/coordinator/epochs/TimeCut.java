@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.plan.Relation;
+import java.util.TreeSet;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.plan.Catalog;
@@ -22,6 +24,8 @@ final class TimeCut {
   private static final int EPOCHS_AHEAD = 2;
 
   private final SortedMap<RelationId, Cut> cuts = new TreeMap<>();
+  private List<SortedSet<RelationId>> groups = List.of();
+  private long groupedVersion = -1;
 
   /** One epoch's limit, and whether all readers had reached the one before it. */
   private record Cut(long horizonMillis, long windowMillis, boolean afterReached) {
@@ -79,24 +83,34 @@ final class TimeCut {
     return oldestMillis + window;
   }
 
-  /** Returns the sets of relations that published views tie together. */
-  private static List<SortedSet<RelationId>> groups(Catalog catalog) {
-    List<SortedSet<RelationId>> groups = new ArrayList<>();
-    catalog
-        .views()
-        .filter(view -> !view.building())
-        .forEach(view -> {
-          SortedSet<RelationId> joined = view.reads();
-          joined.add(view.id());
-          groups.removeIf(group -> {
-            boolean overlaps = !Collections.disjoint(group, joined);
-            if (overlaps) {
-              joined.addAll(group);
-            }
-            return overlaps;
-          });
-          groups.add(joined);
-        });
+  /** Returns the sets of sources that published views tie together. */
+  private List<SortedSet<RelationId>> groups(Catalog catalog) {
+    if (catalog.version() != groupedVersion) {
+      groupedVersion = catalog.version();
+      Map<RelationId, RelationId> towardsFirst = new TreeMap<>();
+      for (Relation.View view : catalog.views().filter(each -> !each.building()).toList()) {
+        for (RelationId input : view.reads()) {
+          RelationId one = first(towardsFirst, view.id());
+          RelationId other = first(towardsFirst, input);
+          towardsFirst.put(one.compareTo(other) > 0 ? one : other, one.compareTo(other) > 0 ? other : one);
+        }
+      }
+      Map<RelationId, SortedSet<RelationId>> byFirst = new TreeMap<>();
+      for (Relation.Source source : catalog.sources()) {
+        if (catalog.hasPublishedReader(source.id())) {
+          byFirst.computeIfAbsent(first(towardsFirst, source.id()), _ -> new TreeSet<>()).add(source.id());
+        }
+      }
+      groups = List.copyOf(byFirst.values());
+    }
     return groups;
+  }
+
+  private static RelationId first(Map<RelationId, RelationId> towardsFirst, RelationId member) {
+    RelationId at = member;
+    for (RelationId next = towardsFirst.get(at); next != null && !next.equals(at); next = towardsFirst.get(at)) {
+      at = next;
+    }
+    return at;
   }
 }
