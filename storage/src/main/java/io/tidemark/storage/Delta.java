@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import io.tidemark.storage.format.Frame;
 import io.tidemark.types.Stamp;
 
 /**
@@ -8,4 +9,8 @@ import io.tidemark.types.Stamp;
  * @param predecessor the state that the changes apply to
  * @param changes in the store's own checksummed format
  */
-public record Delta(int shard, Stamp predecessor, Stamp stamp, byte[] changes) {}
+public record Delta(int shard, Stamp predecessor, Stamp stamp, byte[] changes) {
+  public boolean isEmpty() {
+    return changes.length == Frame.HEADER_BYTES;
+  }
+}

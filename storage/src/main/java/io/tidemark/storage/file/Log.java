@@ -24,6 +24,10 @@ public final class Log {
 
   private final Object queueLock = new Object();
   private Output queue = new Output();
+  private long emptyDeltas;
+
+  /** What goes at the end. That stays where it is meanwhile, so no later record lies before it. */
+  private @Nullable EmptyDeltas gathering;
 
   private final Object fileLock = new Object();
   private Output spare = new Output();
@@ -55,9 +59,20 @@ public final class Log {
     end = written;
   }
 
-  /** Queues a record, and returns its position. */
+  /** Queues a record, and returns its position. Empty deltas that follow each other share one. */
   public long append(LogRecord record) {
     synchronized (queueLock) {
+      if (record instanceof LogRecord.Append append && EmptyDeltas.isEmpty(append)) {
+        if (gathering != null && gathering.matches(append)) {
+          gathering.add(append);
+        } else {
+          endGathering();
+          gathering = new EmptyDeltas(append);
+        }
+        emptyDeltas++;
+        return end;
+      }
+      endGathering();
       long position = end;
       int before = queue.size();
       record.writeTo(queue);
@@ -68,6 +83,13 @@ public final class Log {
 
   public long end() {
     return end;
+  }
+
+  /** Returns how many empty deltas were queued. They take next to no room, but time to replay. */
+  public long emptyDeltas() {
+    synchronized (queueLock) {
+      return emptyDeltas;
+    }
   }
 
   /** Returns how much is in memory and not yet written. */
@@ -102,6 +124,7 @@ public final class Log {
   /** Forgets the queued records, when nothing can be written any more. */
   public void discardQueue() {
     synchronized (queueLock) {
+      gathering = null;
       queue.clear();
     }
   }
@@ -196,10 +219,20 @@ public final class Log {
 
   private Output takeQueue() {
     synchronized (queueLock) {
+      endGathering();
       Output taken = queue;
       queue = spare;
       spare = taken;
       return taken;
+    }
+  }
+
+  private void endGathering() {
+    if (gathering != null) {
+      int before = queue.size();
+      gathering.writeTo(queue);
+      gathering = null;
+      end = end + queue.size() - before;
     }
   }
 

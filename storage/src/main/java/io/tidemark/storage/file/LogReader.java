@@ -34,12 +34,12 @@ public final class LogReader implements AutoCloseable {
       return null;
     }
     try {
-      LogRecord record = LogRecord.read(file.getValue().readAt(position - file.getKey()));
-      return record instanceof LogRecord.Append append
-              && append.copy() == copy
-              && append.stamp().equals(stamp)
-          ? append
-          : null;
+      for (LogRecord record : EmptyDeltas.recordsIn(file.getValue().readAt(position - file.getKey()))) {
+        if (record instanceof LogRecord.Append append && append.copy() == copy && append.stamp().equals(stamp)) {
+          return append;
+        }
+      }
+      return null;
     } catch (StorageFailure _) {
       return null;
     }
@@ -50,9 +50,9 @@ public final class LogReader implements AutoCloseable {
     files.forEach((start, file) -> {
       while (file.hasNext()) {
         long position = start + file.position();
-        LogRecord record;
+        List<LogRecord> records;
         try {
-          record = LogRecord.read(file.next());
+          records = EmptyDeltas.recordsIn(file.next());
         } catch (StorageFailure e) {
           LOG.info(
               "Skipping the rest of {}, as after a crash: {}",
@@ -60,7 +60,7 @@ public final class LogReader implements AutoCloseable {
               e.getMessage());
           return;
         }
-        action.accept(record, position);
+        records.forEach(record -> action.accept(record, position));
       }
     });
   }

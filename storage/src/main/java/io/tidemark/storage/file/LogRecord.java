@@ -38,10 +38,7 @@ public sealed interface LogRecord {
       case RollBack rollBack -> out.number(0).number(rollBack.epoch());
       case Append append -> {
         out.number(1).number(append.previous()).stamp(append.predecessor()).stamp(append.stamp());
-        out.number(append.horizon().epoch()).number(append.horizon().pins().length);
-        for (long pin : append.horizon().pins()) {
-          out.number(pin);
-        }
+        writeHorizon(append.horizon(), out);
         out.bytes(append.changes());
       }
     }
@@ -50,13 +47,24 @@ public sealed interface LogRecord {
 
   static LogRecord read(byte[] frame) {
     Input in = Frame.LOG_RECORD.open(frame);
-    long copy = in.number();
-    return in.number() == 0
+    return read(in.number(), in.number(), in);
+  }
+
+  /** Reads the rest of a frame. */
+  static LogRecord read(long copy, long kind, Input in) {
+    return kind == 0
         ? new RollBack(copy, in.number())
         : new Append(copy, in.number(), in.stamp(), in.stamp(), readHorizon(in), in.bytes());
   }
 
-  private static Horizon readHorizon(Input in) {
+  static void writeHorizon(Horizon horizon, Output out) {
+    out.number(horizon.epoch()).number(horizon.pins().length);
+    for (long pin : horizon.pins()) {
+      out.number(pin);
+    }
+  }
+
+  static Horizon readHorizon(Input in) {
     long epoch = in.number();
     long[] pins = new long[in.smallNumber()];
     Arrays.setAll(pins, _ -> in.number());

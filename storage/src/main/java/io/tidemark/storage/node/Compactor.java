@@ -15,6 +15,10 @@ import java.util.function.Supplier;
  */
 final class Compactor {
   private static final int CHECKPOINTS_PER_SAVE = 16;
+
+  /** What an empty delta counts as, so that a restart never has to replay very many. */
+  private static final int EMPTY_DELTA_BYTES = 16;
+
   private static final int FILES_PER_ALLOWANCE = 16;
 
   /** Opening a store copies the last file. */
@@ -156,7 +160,7 @@ final class Compactor {
 
   /** Leaves out what compaction itself has logged, which would otherwise feed on itself. */
   private long loggedBytes() {
-    return files.log.end() - reloggedBytes;
+    return files.log.end() - reloggedBytes + files.log.emptyDeltas() * EMPTY_DELTA_BYTES;
   }
 
   private void limitLogFiles(long allowance) {

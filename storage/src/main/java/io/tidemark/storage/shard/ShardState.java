@@ -26,6 +26,9 @@ public final class ShardState {
   final Collector collector;
   private final PinWait pinWait;
   private TableDirectory directory = new TableDirectory();
+  private final Amortiser measuring;
+  private final Amortiser dropping;
+  private final Amortiser repacking;
   private volatile Size size = Size.NONE;
   private long collections;
   private boolean frozen;
@@ -39,6 +42,9 @@ public final class ShardState {
     chain = new Chain(pinsAndHorizon);
     tables = new Tables(shard, budget.memory, chain.horizon().mark);
     open = new OpenEpoch(tables);
+    measuring = new Amortiser(tables);
+    dropping = new Amortiser(tables);
+    repacking = new Amortiser(tables);
     collector = new Collector(tables, chain);
     pinWait = new PinWait(tables, chain, budget);
     spiller = new Spiller(this, budget);
@@ -180,7 +186,7 @@ public final class ShardState {
   public void collect(Horizon horizon, Predicate<RelationId> isDropped) {
     unlessFrozen(() -> {
       boolean collected = collector.collect(horizon);
-      for (Table table : tables.all()) {
+      for (Table table : dropping.isDue() ? tables.all() : List.<Table>of()) {
         if (isDropped.test(table.id.relation())) {
           directory.dropped(table.id, chain.horizon().number());
           tables.drop(table);
@@ -193,7 +199,7 @@ public final class ShardState {
 
   /** Gives back the memory of deleted rows and released pins, which may take milliseconds. */
   public void repack() {
-    unlessFrozen(collector::repack);
+    unlessFrozen(() -> repacking.isDue() && collector.repack());
   }
 
   /**
@@ -233,11 +239,17 @@ public final class ShardState {
     size = new Census(tables, chain).measure(collections);
   }
 
+  private void measureIfDue() {
+    if (measuring.isDue()) {
+      measure();
+    }
+  }
+
   private void unlessFrozen(BooleanSupplier collection) {
     synchronized (tables) {
       if (!frozen && !tables.isClosed() && collection.getAsBoolean()) {
         collections++;
-        measure();
+        measureIfDue();
       }
     }
   }
@@ -255,7 +267,7 @@ public final class ShardState {
     List<UndoRun> runs = tables.undo.takeOpenRuns();
     runs.forEach(run -> directory.changed(run.table.id, tables.shard, stamp.epoch()));
     chain.append(new Epoch(stamp, tables.undo.end(), tables.changes, runs));
-    measure();
+    measureIfDue();
   }
 
   /**

@@ -124,6 +124,10 @@ final class Tables {
     return List.copyOf(byId.values());
   }
 
+  int count() {
+    return byId.size();
+  }
+
   void drop(Table table) {
     excludingReaders(() -> byId.remove(table.id));
     table.free();
