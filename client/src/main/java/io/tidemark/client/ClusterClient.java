@@ -1,5 +1,7 @@
 package io.tidemark.client;
 
+import io.tidemark.protocol.Tempo;
+import io.tidemark.runtime.Ticker;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -40,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterClient implements Cluster {
   private static final Duration TICK = Duration.ofMillis(10);
   private static final Duration HEARTBEAT = Duration.ofMillis(100);
+  private static final long IN_USE_NANOS = Duration.ofSeconds(4).toNanos();
   private static final long MAX_WRITE_BYTES_IN_FLIGHT = 256 << 20;
 
   /** Workers take about this long to enter a new generation. */
@@ -76,6 +79,14 @@ public final class ClusterClient implements Cluster {
   private final AtomicLong writeBytesInFlight = new AtomicLong();
   private final Map<Long, Snapshot> pinned = new ConcurrentHashMap<>();
   private @Nullable NodeId sequencer;
+  private final WakeUp wakeUp;
+  private final Ticker ticker;
+
+  /** Whether a query has come since the last heartbeat. */
+  private volatile boolean used;
+
+  private long usedNanos;
+  private long heartbeatNanos;
   private long generation;
 
   private ClusterClient(Platform platform, Supplier<Roster> roster, LocalShards localShards) {
@@ -84,6 +95,10 @@ public final class ClusterClient implements Cluster {
     this.localShards = localShards;
     loop = platform.newLoop("client");
     feed = new EpochFeed(platform.network(), this::snapshotOf);
+    wakeUp = new WakeUp(platform, loop, roster, feed);
+    ticker = new Ticker(loop, platform.clock(), this::tick);
+    usedNanos = platform.clock().nanos();
+    heartbeatNanos = usedNanos;
     lease = new Lease(platform, roster, feed);
     confirmer = new Confirmer(platform, loop, roster, feed, lease);
     gauge = new PressureGauge(platform.clock());
@@ -109,13 +124,13 @@ public final class ClusterClient implements Cluster {
             ShardResponse.class,
             Runnable::run,
             (_, response) -> client.receive(response));
-    client.loop.repeat(TICK, client::tick);
-    client.loop.repeat(HEARTBEAT, client::heartbeat);
+    client.loop.execute(() -> client.ticker.within(TICK));
     return client;
   }
 
   @Override
   public Snapshot newest() {
+    wakeUp.askIfDue();
     Snapshot newest = feed.newest();
     if (newest == null) {
       throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the cluster is starting");
@@ -125,7 +140,12 @@ public final class ClusterClient implements Cluster {
 
   @Override
   public void confirm(Executor executor, Confirmation callback) {
-    confirmer.confirm(executor, callback);
+    use();
+    if (wakeUp.askIfDue()) {
+      confirmer.confirm(executor, callback);
+    } else {
+      wakeUp.then(() -> confirmer.confirm(executor, callback));
+    }
   }
 
   @Override
@@ -364,6 +384,7 @@ public final class ClusterClient implements Cluster {
   }
 
   private void feedChanged() {
+    wakeUp.check();
     visibility.check();
     Placement placement = feed.placement();
     NodeId leader =
@@ -382,16 +403,34 @@ public final class ClusterClient implements Cluster {
     }
   }
 
-  private void tick() {
+  /** Notes a query. The ticks that hedge and repeat requests come often only while there are some. */
+  private void use() {
+    if (!used) {
+      used = true;
+      loop.execute(() -> {
+        usedNanos = platform.clock().nanos();
+        ticker.within(TICK);
+      });
+    }
+  }
+
+  private Duration tick() {
     confirmer.tick();
     batches.tick();
     reads.tick();
     commands.tick();
     writes.tick();
-  }
-
-  private void heartbeat() {
-    lease.renew();
-    visibility.check();
+    long now = platform.clock().nanos();
+    if (now - heartbeatNanos >= HEARTBEAT.toNanos()) {
+      heartbeatNanos = now;
+      used = false;
+      lease.renew();
+      visibility.check();
+    }
+    if (now - usedNanos < IN_USE_NANOS || lease.isHolding()) {
+      return TICK;
+    }
+    EpochSnapshot newest = feed.newest();
+    return newest != null && newest.precedesRest() ? Tempo.RESTING_HEARTBEAT : HEARTBEAT;
   }
 }

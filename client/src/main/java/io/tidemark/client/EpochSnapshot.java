@@ -60,6 +60,14 @@ final class EpochSnapshot implements Snapshot {
     return stamp.epoch();
   }
 
+  boolean precedesRest() {
+    return heard.epoch().precedesRest();
+  }
+
+  long heardNanos() {
+    return heardNanos;
+  }
+
   @Override
   public long timeMicros() {
     return heard.epoch().timeMicros();

@@ -53,6 +53,10 @@ final class Lease {
     };
   }
 
+  boolean isHolding() {
+    return !held.isEmpty();
+  }
+
   /** Keeps the epoch that a round is confirming, or with 0 none. */
   void confirming(long epoch) {
     confirmingEpoch = epoch;

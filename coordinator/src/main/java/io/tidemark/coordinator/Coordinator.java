@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.runtime.Ticker;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -40,10 +41,11 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
   private static final Duration TICK = Duration.ofMillis(5);
+  private static final Duration IDLE_TICK = Duration.ofMillis(100);
   private static final Duration HEARTBEAT = Duration.ofMillis(200);
 
   /** A longer gap between ticks means that this process stood still. */
-  private static final long STANDSTILL_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long STANDSTILL_NANOS = Duration.ofMillis(250).toNanos();
 
   private final Platform platform;
   private final Network network;
@@ -51,6 +53,7 @@ public final class Coordinator {
   private final Connectors connectors;
   private final Supervisor.Formation formation;
   private final Loop loop;
+  private final Ticker ticker;
   private final Workers workers;
   private final Gateways gateways;
   private final EpochWitness witness;
@@ -60,6 +63,7 @@ public final class Coordinator {
   private ClusterState state = ClusterState.empty();
   private @Nullable Leader leader;
   private long tickedNanos;
+  private long heartbeatNanos;
 
   private Coordinator(
       Platform platform,
@@ -72,6 +76,7 @@ public final class Coordinator {
     this.connectors = connectors;
     this.formation = formation;
     loop = platform.newLoop("coordinator");
+    ticker = new Ticker(loop, platform.clock(), this::tick);
     workers = new Workers(platform.clock(), network);
     gateways = new Gateways(platform.clock());
     witness = new EpochWitness(network, platform.clock());
@@ -109,8 +114,8 @@ public final class Coordinator {
         ToCoordinator.class,
         Runnable::run,
         (from, message) -> witness.answer(from, (ToCoordinator.Confirm) message));
-    loop.repeat(TICK, this::step);
-    loop.repeat(HEARTBEAT, this::heartbeat);
+    heartbeatNanos = platform.clock().nanos();
+    ticker.within(TICK);
   }
 
   private ReplicatedLog log() {
@@ -133,6 +138,20 @@ public final class Coordinator {
     if (leader != null) {
       leader.step();
     }
+    ticker.within(pause());
+  }
+
+  private Duration tick() {
+    step();
+    if (tickedNanos - heartbeatNanos >= HEARTBEAT.toNanos()) {
+      heartbeatNanos = tickedNanos;
+      heartbeat();
+    }
+    return pause();
+  }
+
+  private Duration pause() {
+    return leader == null || leader.isResting() ? IDLE_TICK : TICK;
   }
 
   private void heartbeat() {
@@ -187,6 +206,12 @@ public final class Coordinator {
         if (era >= log().era().number()) {
           log().standBy();
           network.send(from, Channel.COORDINATOR, status());
+        }
+      }
+      case ToCoordinator.WakeUp(long epoch) -> {
+        if (leader != null) {
+          leader.want(epoch + 1);
+          step();
         }
       }
       case ToCoordinator.Submit(RequestId id, Command command) -> submit(from, id, command);
@@ -263,6 +288,10 @@ public final class Coordinator {
       if (leader == null) {
         return;
       }
+      if (!(record instanceof LogRecord.Commit)) {
+        leader.stir();
+        ticker.within(Duration.ZERO);
+      }
       replies.forEach(reply -> network.send(reply.gateway(), Channel.GATEWAY, reply.message()));
       Placement placement = state.placement();
       if (placement.version() != before.version()) {
@@ -313,6 +342,7 @@ public final class Coordinator {
               ? new Leader(
                   platform, log(), state, workers, gateways, register(), connectors, formation)
               : null;
+      ticker.within(TICK);
     }
   }
 }

@@ -231,6 +231,21 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     }
   }
 
+  /** Returns whether no epoch is due soon. */
+  boolean isResting() {
+    return phase instanceof Running(EpochDriver driver) && driver.isResting();
+  }
+
+  /** Ends a rest, because the log has changed. */
+  void stir() {
+    driver().ifPresent(EpochDriver::stir);
+  }
+
+  /** Has an epoch come soon even at rest. */
+  void want(long epoch) {
+    driver().ifPresent(driver -> driver.want(epoch));
+  }
+
   /** Does not count it against the workers that this process stood still. */
   void excuse() {
     driver().ifPresent(EpochDriver::restartDeadline);

@@ -27,9 +27,12 @@ public record Tempo(
     Duration silence,
     Duration resend,
     Duration check) {
+  /** How often nodes report while the cluster rests. Three can be lost before one counts as silent. */
+  public static final Duration RESTING_HEARTBEAT = ofMillis(250);
+
   public static final Tempo DIRECT =
       new Tempo(
-          ofMillis(200),
+          ofMillis(80),
           ofMillis(200),
           Duration.ZERO,
           ofMillis(4),
@@ -53,6 +56,11 @@ public record Tempo(
   /** Judges a {@linkplain CommittedEpoch#lagMillis commit's lag}. */
   public boolean isBehind(long lagMillis) {
     return lagMillis > behindMillis();
+  }
+
+  /** Returns how much later than usual a heartbeat may come while the cluster rests. */
+  public Duration restingPause() {
+    return heartbeat.compareTo(RESTING_HEARTBEAT) < 0 ? RESTING_HEARTBEAT.minus(heartbeat) : Duration.ZERO;
   }
 
   /** Each epoch has a fixed cost that grows with the number of groups, so epochs lengthen too. */

@@ -96,6 +96,7 @@ public sealed interface ToCoordinator {
    * @param waitingFor the nodes whose rows or deltas it lacks for the next epoch to commit
    * @param oldestUnreadMillis for each source, as {@code SourceReader.Backlog} defines it
    * @param writesWaiting whether users' writes wait for the next barrier
+   * @param resting whether the open epoch is one of rest, and has had no events here
    * @param hotShards the shards that get many times a typical shard's rows, with how many times
    */
   record Work(
@@ -105,6 +106,7 @@ public sealed interface ToCoordinator {
       Wait waitingFor,
       SortedMap<RelationId, Long> oldestUnreadMillis,
       boolean writesWaiting,
+      boolean resting,
       SortedMap<Integer, Integer> hotShards,
       Activity activity) {
     public static Work idle(long generation, List<NodeId> awaitedLeaders) {
@@ -114,6 +116,7 @@ public sealed interface ToCoordinator {
           List.of(),
           Wait.forDeltas(awaitedLeaders),
           Collections.emptySortedMap(),
+          false,
           false,
           Collections.emptySortedMap(),
           new Activity(generation == 0 ? "recovering" : "following"));
@@ -160,6 +163,9 @@ public sealed interface ToCoordinator {
 
   /** Asks for the highest epoch that the coordinator knows of, and tells it of the gateway's. */
   record Confirm(long round, Knowledge knowledge) implements ToCoordinator {}
+
+  /** Asks a resting cluster for the epoch after this one. */
+  record WakeUp(long epoch) implements ToCoordinator {}
 
   /** A command, which is sent again until its outcome arrives. */
   record Submit(RequestId id, Command command) implements ToCoordinator {}

@@ -36,7 +36,7 @@ class DefinitionsTest {
 
   @BeforeEach
   void createViewsOverLongHistory() {
-    IntStream.range(0, 5000).forEach(_ -> bank.logs.get("wires").append(simulation.random(), 0));
+    IntStream.range(0, 15_000).forEach(_ -> bank.logs.get("wires").append(simulation.random(), 0));
     simulation.runFor(Duration.ofSeconds(5));
     define(Bank.SCHEMA.getFirst());
     define(

@@ -93,7 +93,7 @@ final class BuildPacing {
     } else if (tookNanos > limitNanos) {
       shards = Math.max(1, shards / 2);
     } else if (tookNanos < limitNanos / 2) {
-      shards = Math.min(MOST_SHARDS, shards * 2);
+      shards = Math.min(MOST_SHARDS, shards * (tookNanos < limitNanos / 8 ? 4 : 2));
     }
   }
 }

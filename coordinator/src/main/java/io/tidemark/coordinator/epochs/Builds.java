@@ -283,6 +283,6 @@ final class Builds {
 
   /** Returns whether anything that queries can see needs a source's events. */
   static boolean hasPublishedReader(Catalog catalog, RelationId source) {
-    return catalog.views().anyMatch(view -> !view.building() && view.reads().contains(source));
+    return catalog.hasPublishedReader(source);
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.plan.ViewError;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.coordinator.Broadcast;
@@ -59,6 +61,7 @@ public final class EpochDriver {
   private final Builds builds;
   private final EpochPlanner planner;
   private final Readers readers;
+  private final Cadence cadence;
   private final long generation;
 
   /** The version of the placement that began the generation. */
@@ -74,7 +77,7 @@ public final class EpochDriver {
   private long timeMicros;
   private long proposedNanos;
   private long resentNanos;
-  private long intervalNanos;
+  private long wantedEpoch;
   private boolean windingDown;
   private boolean lastClosed;
 
@@ -132,6 +135,7 @@ public final class EpochDriver {
       Commits commits) {
     this.clock = platform.clock();
     this.broadcast = broadcast;
+    cadence = new Cadence(clock);
     assignment = Assignment.of(state.placement());
     firstVersion = assignment.version();
     this.readers = readers;
@@ -193,6 +197,22 @@ public final class EpochDriver {
     return lastClosed && epochs.size() == 1 && state.history().latest().epoch() == proposed.epoch();
   }
 
+  /** Ends a rest, because the log has changed. */
+  public void stir() {
+    cadence.stir();
+  }
+
+  /** Has an epoch come soon even at rest, because a query waits for it. */
+  public void want(long epoch) {
+    wantedEpoch = Math.max(wantedEpoch, epoch);
+  }
+
+  /** Returns whether the open epoch may stay open for long. */
+  public boolean isResting() {
+    Epoch open = epochs.peekLast();
+    return open != null && open.opener.resting() && cadence.isQuiet() && wantedEpoch < open.number();
+  }
+
   public void restartDeadline() {
     proposedNanos = clock.nanos();
   }
@@ -252,6 +272,9 @@ public final class EpochDriver {
     while (epochs.size() > 1 && tryCommit(epochs.getFirst())) {
       epochs.removeFirst();
     }
+    if (!epochs.isEmpty() && cadence.isQuiet() && isStirring(epochs.getLast())) {
+      cadence.stir();
+    }
     // Workers drop rows of a generation that they have not entered, so all must have before any
     // flow.
     if (epochs.isEmpty() ? allHaveStored() : isTimeToClose(epochs.getLast())) {
@@ -282,10 +305,29 @@ public final class EpochDriver {
     if (lastClosed) {
       return false;
     }
-    if (ageNanos >= Math.max(intervalNanos, tempo().epoch().toNanos() * pacing.stretch())) {
+    long restNanos = isResting() ? cadence.restNanos(open.openedNanos) : 0;
+    if (ageNanos >= Math.max(restNanos, cadence.lengthNanos(tempo(), pacing))) {
       return inFlight < MAX_IN_FLIGHT;
     }
     return inFlight == 0 && ageNanos >= HURRIED_NANOS && isAwaited(open);
+  }
+
+  /** Returns whether anything has come since the open epoch began that needs epochs. */
+  private boolean isStirring(Epoch open) {
+    // Otherwise the first epoch after a rest could only show that it is as fresh as the last.
+    watch.follow(state.history().newestCatalog());
+    return windingDown
+        || isAwaited(open)
+        || !commits.copies().unsettled().isEmpty()
+        || (open.opener.resting() && workers.haveEventsIn(open.planned.plan().stamp()))
+        || open.planned.plan().feeds().stream().anyMatch(this::hasUnread);
+  }
+
+  private boolean hasUnread(EpochPlan.Feed feed) {
+    SourceMonitor.Found found = watch.found(feed.source());
+    return feed.reading()
+        && found != null
+        && (found.ends().length > feed.starts().length || !Offsets.behind(feed.starts(), found.ends()).isEmpty());
   }
 
   private boolean isAwaited(Epoch open) {
@@ -314,8 +356,7 @@ public final class EpochDriver {
     if (addressees.addAll(assignment.memberNodes())) {
       plan = plan.withCatalog(planned.catalog());
     }
-    ToWorker.Barrier barrier =
-        new ToWorker.Barrier(timeMicros, plan, reassigns ? assignment : null);
+    ToWorker.Barrier barrier = new ToWorker.Barrier(timeMicros, plan, reassigns ? assignment : null, cadence.isQuiet() && !lastClosed);
     epochs.add(new Epoch(planned, barrier, assignment, List.copyOf(addressees), clock.nanos()));
     broadcast.send(addressees, barrier);
     inviteToRehearse(planned);
@@ -380,14 +421,19 @@ public final class EpochDriver {
     EpochSummary summary =
         new EpochSummary(epoch.planned, epoch.timeMicros, epoch.results, proposed);
     CommittedEpoch next = summary.toCommit(watch, clock.wallMillis());
+    if (epochs.stream().skip(1).findFirst().orElseThrow().opener.resting()) {
+      next = next.beforeRest();
+    }
     commits.commit(proposed.stamp(), next);
     proposed = next;
     pacing.trailing(next.lagMillis(), tempo(), clock.nanos());
     proposedNanos = clock.nanos();
-    // Epochs that queue behind each other only add their fixed cost and their wait.
-    // The last quarter of the time, in which copies catch up, can overlap the next epoch's stages.
-    long stagesNanos = (proposedNanos - epoch.closedNanos) * 3 / 4;
-    intervalNanos = Math.min(tempo().longestEpoch().toNanos(), (intervalNanos + stagesNanos) / 2);
+    cadence.committed(proposedNanos - epoch.closedNanos, tempo());
+    if (!next.builds().isEmpty()
+        || next.errors().stream().anyMatch(ViewError::passes)
+        || epoch.results.stream().anyMatch(result -> result.changedRows() || result.mostEvents() > 0)) {
+      cadence.stir();
+    }
     summary.readings().forEach(reading -> reportFailure(epoch.planned.catalog(), reading));
     watch.noteObstacles(summary.readings());
     builds.review(epoch.planned.catalog(), next);

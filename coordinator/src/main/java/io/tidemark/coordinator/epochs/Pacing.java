@@ -23,6 +23,7 @@ public final class Pacing {
 
   private static final long DEEP_TARGET_NANOS = Duration.ofMillis(500).toNanos();
 
+  private static final Duration BEHIND_EPOCH = Duration.ofMillis(200);
   private static final int MIN_EVENTS = 2_000;
   private static final int MAX_EVENTS = 400_000;
   private static final int TRICKLE_EVENTS = 1;
@@ -30,6 +31,7 @@ public final class Pacing {
 
   private final BuildPacing builds = new BuildPacing();
   private int eventsPerLane = 100_000;
+  private boolean behind;
   private boolean deepBacklog;
   private boolean wasSlow;
   private OptionalLong sealedNanos = OptionalLong.empty();
@@ -43,13 +45,15 @@ public final class Pacing {
 
   /** Takes note of the lag of an epoch that commits. */
   void trailing(long millis, Tempo tempo, long nowNanos) {
+    behind = tempo.isBehind(millis);
     deepBacklog = millis > DEEP_BACKLOG * tempo.behindMillis();
     builds.trailing(tempo.isBehind(millis) ? millis : 0, nowNanos);
   }
 
-  /** Returns how many times its normal length an epoch is. */
-  int stretch() {
-    return deepBacklog ? 2 : 1;
+  /** Returns how long an epoch is at least. Behind, its fixed cost matters more than its delay. */
+  Duration leastLength(Tempo tempo) {
+    Duration least = behind && tempo.epoch().compareTo(BEHIND_EPOCH) < 0 ? BEHIND_EPOCH : tempo.epoch();
+    return deepBacklog ? least.multipliedBy(2) : least;
   }
 
   public List<Decision> decisions(Strain worst) {

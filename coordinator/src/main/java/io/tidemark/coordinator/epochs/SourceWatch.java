@@ -44,10 +44,7 @@ public final class SourceWatch implements AutoCloseable {
 
   /** Returns the sources that users created. */
   public static List<Relation.Source> sourcesOf(Catalog catalog) {
-    return catalog.userRelations().stream()
-        .filter(Relation.Source.class::isInstance)
-        .map(Relation.Source.class::cast)
-        .toList();
+    return catalog.sources();
   }
 
   /** Watches the catalog's sources and no others, and notes where their logs end. */

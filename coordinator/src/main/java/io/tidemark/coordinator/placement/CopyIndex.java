@@ -69,7 +69,7 @@ public final class CopyIndex {
   }
 
   /** Returns the shards whose copies in sync are not exactly those at their homes. */
-  BitSet unsettled() {
+  public BitSet unsettled() {
     return unsettled;
   }
 }

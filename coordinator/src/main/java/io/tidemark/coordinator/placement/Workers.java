@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.placement;
 
+import io.tidemark.types.Stamp;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.Placement;
@@ -42,6 +43,10 @@ public final class Workers {
   private final Map<NodeId, Heard> heard = new HashMap<>();
   private final SortedSet<NodeId> known = new TreeSet<>();
   private @Nullable NodeId sequencer;
+
+  /** The newest epoch in which some worker does not rest. */
+  private Stamp busy = Stamp.ORIGIN;
+
   private Tempo tempo = Tempo.DIRECT;
 
   private record Heard(WorkerStatus status, boolean direct, long atNanos, long lenientUntilNanos) {}
@@ -65,6 +70,9 @@ public final class Workers {
     Heard last = heard.get(node);
     long now = clock.nanos();
     sequencer = status.work().writesWaiting() ? node : sequencer;
+    Work work = status.work();
+    boolean later = work.generation() == busy.generation() ? work.opened() > busy.epoch() : work.generation() > busy.generation();
+    busy = later && !work.resting() ? new Stamp(work.generation(), work.opened()) : busy;
     if (last == null || last.status.incarnation() != status.incarnation()) {
       heard.put(node, new Heard(status, direct, now, now));
       known.add(node);
@@ -125,7 +133,7 @@ public final class Workers {
   /** Returns whether the node's heartbeat is on time. */
   public boolean isPrompt(NodeId node) {
     Heard last = heard.get(node);
-    return last != null && clock.nanos() - last.atNanos <= tempo.late().toNanos();
+    return last != null && clock.nanos() - last.atNanos <= tempo.late().toNanos() + (last.status.work().resting() ? tempo.restingPause().toNanos() : 0);
   }
 
   public boolean reportsDirectly(NodeId node) {
@@ -192,6 +200,11 @@ public final class Workers {
     return last == null || last.status.work().generation() != generation
         ? null
         : last.status.work();
+  }
+
+  /** Returns whether events have reached some worker in an epoch of rest. */
+  public boolean haveEventsIn(Stamp epoch) {
+    return busy.equals(epoch);
   }
 
   /** Returns whether users' writes wait for the next barrier. */

@@ -1,5 +1,6 @@
 package io.tidemark.server.http;
 
+import java.util.concurrent.TimeUnit;
 import static io.tidemark.plan.SystemRelations.BUILDS;
 import static io.tidemark.plan.SystemRelations.NODES;
 import static io.tidemark.plan.SystemRelations.PINS;
@@ -98,7 +99,12 @@ final class ClusterMetrics {
   static List<GaugeSnapshot> of(Cluster cluster) {
     Snapshot snapshot;
     try {
-      snapshot = cluster.newest();
+      // A resting cluster's newest epoch is seconds old, although no event waits.
+      snapshot =
+          cluster.confirmed(Runnable::run)
+              .exceptionally(_ -> cluster.newest())
+              .completeOnTimeout(cluster.newest(), 1, TimeUnit.SECONDS)
+              .join();
     } catch (SqlException starting) {
       return List.of();
     }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Copies implements EpochPipeline.Replicas {
 
-  private static final int MAX_EARLY_DELTAS = 24;
+  private static final int MAX_EARLY_DELTAS = 60;
 
   /** Past this, copies that no commit waits for fall behind rather than fill the memory. */
   private static final long MAX_UNSYNCED_BYTES = 256 << 20;

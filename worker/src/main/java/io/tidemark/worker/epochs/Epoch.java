@@ -22,6 +22,11 @@ final class Epoch {
   final List<EpochResult.Reading> readings = new ArrayList<>();
   final List<ViewError> errors = new ArrayList<>();
   int mostEvents;
+  boolean changedRows;
+
+  /** Whether the leader lets it stay open for long, and no events have come for it here. Lanes clear it. */
+  volatile boolean resting;
+
 
   long timeMicros;
 
@@ -47,6 +52,6 @@ final class Epoch {
   }
 
   EpochResult result() {
-    return new EpochResult(stamp().epoch(), readings, errors, mostEvents);
+    return new EpochResult(stamp().epoch(), readings, errors, mostEvents, changedRows);
   }
 }

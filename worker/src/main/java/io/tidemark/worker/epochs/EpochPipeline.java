@@ -163,6 +163,7 @@ public final class EpochPipeline {
         waitingFor,
         oldestUnread,
         writes.hasWaiting(),
+        open != null && open.resting,
         open == null ? Collections.emptySortedMap() : open.duties.heat().hotShards(),
         activity(waitingFor.nodes(), owedStep));
   }
@@ -241,6 +242,7 @@ public final class EpochPipeline {
               .filter(shard -> closing == null || !closing.duties.leads(shard))
               .toArray();
     }
+    epoch.resting = barrier.resting();
     epochs.add(epoch);
     open = epoch;
     pumps.forEach(pump -> pump.turn(epoch));
@@ -292,6 +294,7 @@ public final class EpochPipeline {
           tenure.contained(() -> {
             StageRun.LaneResult made = run.work(lane);
             tenure.onControlLoop(() -> {
+              epoch.changedRows |= !made.deltas().stream().allMatch(Delta::isEmpty);
               replicas.sealed(made.deltas());
               finishLane(epoch, made.output());
             });

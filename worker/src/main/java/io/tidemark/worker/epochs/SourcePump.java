@@ -179,6 +179,10 @@ final class SourcePump {
             ? intake.poll(dataflow, epoch.plan.eventBudget() - events)
             : 0;
     events += live;
+    if (live > 0 && epoch.resting) {
+      epoch.resting = false;
+      context.tenure().onControlLoop(context.statusChanged());
+    }
     // Half of the room is kept for live events, which come all through the epoch.
     return live + (bytes <= maxEpochBytes / 2 ? intake.pollReplays(dataflow) : 0);
   }

@@ -1,5 +1,7 @@
 package io.tidemark.worker.status;
 
+import io.tidemark.protocol.Tempo;
+import io.tidemark.runtime.Ticker;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Clock;
@@ -21,13 +23,20 @@ public final class StatusReports {
 
   private static final int HEARTBEATS_PER_STORAGE_REPORT = 40;
 
+  /** A report on storage visits every table of every copy, so with many views it comes less often. */
+  private static final int ROWS_PER_STORAGE_PAUSE = 50;
+
+  private static final int MOST_STORAGE_PAUSES = 30;
+
   private final Clock clock;
   private final Loop control;
   private final Uplink uplink;
   private final Worker.Settings settings;
   private final Utilisation utilisation;
   private final Supplier<Standing> standing;
+  private final Ticker beats;
   private Duration heartbeat = WAITING;
+  private Duration storagePause = Duration.ofSeconds(2);
   private long sequence;
   private long sentNanos;
 
@@ -54,12 +63,13 @@ public final class StatusReports {
     this.settings = settings;
     this.utilisation = utilisation;
     this.standing = standing;
+    beats = new Ticker(control, clock, this::beat);
   }
 
   /** Starts the regular reports. Those on storage visit every table, so they run aside. */
   public void start(Loop aside, Supplier<@Nullable Store> store) {
-    control.execute(this::beat);
-    control.schedule(Duration.ofSeconds(2), () -> reportStorage(aside, store));
+    control.execute(() -> beats.within(Duration.ZERO));
+    control.schedule(storagePause, () -> reportStorage(aside, store));
   }
 
   /** Reports now, because something may wait for it. */
@@ -67,22 +77,21 @@ public final class StatusReports {
     send(true);
   }
 
-  private void beat() {
+  private Duration beat() {
     if (clock.nanos() - sentNanos >= heartbeat.toNanos() || sequence == 0) {
       send(false);
     }
-    long sinceNanos = clock.nanos() - sentNanos;
-    // A first placement shortens the heartbeat, which a long sleep would miss.
-    Duration pause =
-        heartbeat.equals(WAITING) ? WAITING.dividedBy(8) : heartbeat.minusNanos(sinceNanos);
-    control.schedule(pause, this::beat);
+    return heartbeat.minusNanos(clock.nanos() - sentNanos);
   }
 
   private void send(boolean news) {
     sentNanos = clock.nanos();
     Standing now = standing.get();
     Placement placement = now.placement();
-    heartbeat = placement.version() == 0 ? WAITING : placement.grid().tempo().heartbeat();
+    Tempo tempo = placement.grid().tempo();
+    storagePause = tempo.heartbeat().multipliedBy(HEARTBEATS_PER_STORAGE_REPORT);
+    heartbeat = placement.version() == 0 ? WAITING : tempo.heartbeat().plus(now.work().resting() ? tempo.restingPause() : Duration.ZERO);
+    beats.within(heartbeat);
     uplink.send(
         new ToCoordinator.WorkerStatus(
             now.incarnation(),
@@ -113,17 +122,20 @@ public final class StatusReports {
   private void reportStorage(Loop aside, Supplier<@Nullable Store> store) {
     aside.execute(() -> {
       Store open = store.get();
-      if (open != null) {
-        ToCoordinator report = storageOf(open);
-        control.execute(() -> uplink.send(report, false));
-      }
+      ToCoordinator.StorageStatus report = open == null ? null : storageOf(open);
+      control.execute(() -> {
+        int rows = report == null ? 0 : report.bytes().size();
+        if (report != null) {
+          uplink.send(report, false);
+        }
+        control.schedule(
+            storagePause.multipliedBy(Math.clamp(rows / ROWS_PER_STORAGE_PAUSE, 1, MOST_STORAGE_PAUSES)),
+            () -> reportStorage(aside, store));
+      });
     });
-    control.schedule(
-        heartbeat.multipliedBy(heartbeat.equals(WAITING) ? 5 : HEARTBEATS_PER_STORAGE_REPORT),
-        () -> reportStorage(aside, store));
   }
 
-  private static ToCoordinator storageOf(Store store) {
+  private static ToCoordinator.StorageStatus storageOf(Store store) {
     return new ToCoordinator.StorageStatus(
         store.holdings().stream()
             .map(held ->

@@ -1,0 +1,52 @@
+package io.tidemark.coordinator.epochs;
+
+import io.tidemark.protocol.Tempo;
+import io.tidemark.runtime.Clock;
+import java.time.Duration;
+
+/**
+ * Decides how long epochs stay open. They are short while the cluster keeps up, and longer when it
+ * does not. When nothing has changed for a while it rests: an epoch then stays open for seconds,
+ * unless an event, a write or a query comes.
+ */
+final class Cadence {
+  private static final long QUIET_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Each epoch syncs six files on three nodes. At this length that is under a gigabyte a day. */
+  private static final long LONGEST_REST_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final Clock clock;
+  private long stirredNanos;
+  private long stagesNanos;
+
+  Cadence(Clock clock) {
+    this.clock = clock;
+    stirredNanos = clock.nanos();
+  }
+
+  /** Notes that something has changed, or is about to. */
+  void stir() {
+    stirredNanos = clock.nanos();
+  }
+
+  boolean isQuiet() {
+    return clock.nanos() - stirredNanos > QUIET_NANOS;
+  }
+
+  /** Learns from an epoch that was committed this long after its barrier. */
+  void committed(long tookNanos, Tempo tempo) {
+    // Epochs that queue behind each other only add their fixed cost and their wait.
+    // The last quarter of the time, in which copies catch up, can overlap the next epoch's stages.
+    stagesNanos = Math.min(tempo.longestEpoch().toNanos(), (stagesNanos + tookNanos * 3 / 4) / 2);
+  }
+
+  /** Returns the length of an epoch that somebody needs. */
+  long lengthNanos(Tempo tempo, Pacing pacing) {
+    return Math.max(stagesNanos, pacing.leastLength(tempo).toNanos());
+  }
+
+  /** Returns the length of one that nobody needs, which was opened at this time. */
+  long restNanos(long openedNanos) {
+    return Math.min(LONGEST_REST_NANOS, openedNanos - stirredNanos);
+  }
+}
