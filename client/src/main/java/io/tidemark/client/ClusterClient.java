@@ -1,7 +1,5 @@
 package io.tidemark.client;
 
-import io.tidemark.protocol.Tempo;
-import io.tidemark.runtime.Ticker;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -17,6 +15,7 @@ import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.Roster;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
+import io.tidemark.protocol.Tempo;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Channel;
@@ -24,6 +23,7 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
+import io.tidemark.runtime.Ticker;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -403,7 +403,9 @@ public final class ClusterClient implements Cluster {
     }
   }
 
-  /** Notes a query. The ticks that hedge and repeat requests come often only while there are some. */
+  /**
+   * Notes a query. The ticks that hedge and repeat requests come often only while there are some.
+   */
   private void use() {
     if (!used) {
       used = true;

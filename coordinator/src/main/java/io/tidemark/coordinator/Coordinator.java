@@ -1,6 +1,5 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.runtime.Ticker;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -27,6 +26,7 @@ import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Packed;
 import io.tidemark.runtime.Platform;
+import io.tidemark.runtime.Ticker;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.List;

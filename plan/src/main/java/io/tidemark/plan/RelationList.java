@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A catalog's relations, with indexes that are built at first use. Epochs and queries look relations
- * up all the time, and must not slow down with their number. Safe from any thread.
+ * A catalog's relations, with indexes that are built at first use. Epochs and queries look
+ * relations up all the time, and must not slow down with their number. Safe from any thread.
  */
 final class RelationList extends AbstractList<Relation> implements RandomAccess {
   private final List<Relation> relations;
@@ -22,7 +22,10 @@ final class RelationList extends AbstractList<Relation> implements RandomAccess 
   private volatile @Nullable Set<RelationId> read;
 
   /** The system relations are in these too. Only published relations have a name here. */
-  private record Index(Map<RelationId, Relation> byId, Map<String, Relation> byName, List<Relation.Source> sources) {}
+  private record Index(
+      Map<RelationId, Relation> byId,
+      Map<String, Relation> byName,
+      List<Relation.Source> sources) {}
 
   private RelationList(List<Relation> relations) {
     this.relations = List.copyOf(relations);

@@ -13,7 +13,8 @@ import java.util.SortedMap;
  *
  * @param timeMicros never falls, so it stays ahead after a clock that jumped has come back
  * @param wallMillis the leader's time of day at the commit, to compare the sources' progress with
- * @param lagMillis how far the published views trail the sources that this epoch read from, by the leader's clock alone. {@link Tempo#isBehind} judges it.
+ * @param lagMillis how far the published views trail the sources that this epoch read from, by the
+ *     leader's clock alone. {@link Tempo#isBehind} judges it.
  * @param precedesRest whether the next epoch may take seconds to come, unless a query asks for it
  */
 public record CommittedEpoch(
@@ -26,7 +27,15 @@ public record CommittedEpoch(
     SortedMap<RelationId, BuildProgress> builds,
     List<ViewError> errors,
     boolean precedesRest) {
-  public CommittedEpoch(Stamp stamp, long timeMicros, long wallMillis, long lagMillis, long catalogVersion, SortedMap<RelationId, SourceProgress> sources, SortedMap<RelationId, BuildProgress> builds, List<ViewError> errors) {
+  public CommittedEpoch(
+      Stamp stamp,
+      long timeMicros,
+      long wallMillis,
+      long lagMillis,
+      long catalogVersion,
+      SortedMap<RelationId, SourceProgress> sources,
+      SortedMap<RelationId, BuildProgress> builds,
+      List<ViewError> errors) {
     this(stamp, timeMicros, wallMillis, lagMillis, catalogVersion, sources, builds, errors, false);
   }
 
@@ -48,7 +57,8 @@ public record CommittedEpoch(
   }
 
   public CommittedEpoch beforeRest() {
-    return new CommittedEpoch(stamp, timeMicros, wallMillis, lagMillis, catalogVersion, sources, builds, errors, true);
+    return new CommittedEpoch(
+        stamp, timeMicros, wallMillis, lagMillis, catalogVersion, sources, builds, errors, true);
   }
 
   public long epoch() {

@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param mostEvents the largest number of events that one of its lanes read
  */
 public record EpochResult(
-    long epoch, List<Reading> readings, List<ViewError> errors, int mostEvents, boolean changedRows) {
+    long epoch,
+    List<Reading> readings,
+    List<ViewError> errors,
+    int mostEvents,
+    boolean changedRows) {
   /**
    * Where one reader stood at the barrier.
    *

@@ -27,7 +27,9 @@ public record Tempo(
     Duration silence,
     Duration resend,
     Duration check) {
-  /** How often nodes report while the cluster rests. Three can be lost before one counts as silent. */
+  /**
+   * How often nodes report while the cluster rests. Three can be lost before one counts as silent.
+   */
   public static final Duration RESTING_HEARTBEAT = ofMillis(250);
 
   public static final Tempo DIRECT =
@@ -60,7 +62,9 @@ public record Tempo(
 
   /** Returns how much later than usual a heartbeat may come while the cluster rests. */
   public Duration restingPause() {
-    return heartbeat.compareTo(RESTING_HEARTBEAT) < 0 ? RESTING_HEARTBEAT.minus(heartbeat) : Duration.ZERO;
+    return heartbeat.compareTo(RESTING_HEARTBEAT) < 0
+        ? RESTING_HEARTBEAT.minus(heartbeat)
+        : Duration.ZERO;
   }
 
   /** Each epoch has a fixed cost that grows with the number of groups, so epochs lengthen too. */

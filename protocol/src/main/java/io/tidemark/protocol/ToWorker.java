@@ -38,10 +38,12 @@ public sealed interface ToWorker {
    * Ends the open epoch, unless this is a generation's first barrier, and opens the next.
    *
    * @param timeMicros the timestamp of the epoch that ends
-   * @param assignment who works in the next epoch, or null if that stays as it is. If it has a new member, the plan has its catalog.
+   * @param assignment who works in the next epoch, or null if that stays as it is. If it has a new
+   *     member, the plan has its catalog.
    * @param resting whether the next epoch may stay open for seconds, unless a worker reports input
    */
-  record Barrier(long timeMicros, EpochPlan next, @Nullable Assignment assignment, boolean resting) implements ToWorker {}
+  record Barrier(long timeMicros, EpochPlan next, @Nullable Assignment assignment, boolean resting)
+      implements ToWorker {}
 
   /**
    * The latest commit, and what must stay readable.

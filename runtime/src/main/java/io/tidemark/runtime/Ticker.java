@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.function.Supplier;
 
 /**
- * Repeats a task that chooses its own pauses, so that an idle node seldom wakes. A long pause can be
- * cut short when work comes. It belongs to its loop.
+ * Repeats a task that chooses its own pauses, so that an idle node seldom wakes. A long pause can
+ * be cut short when work comes. It belongs to its loop.
  */
 public final class Ticker {
   private final Loop loop;
@@ -31,11 +31,13 @@ public final class Ticker {
     waiting = true;
     dueNanos = nanos;
     long timer = ++timers;
-    loop.schedule(pause, () -> {
-      if (timer == timers) {
-        waiting = false;
-        within(task.get());
-      }
-    });
+    loop.schedule(
+        pause,
+        () -> {
+          if (timer == timers) {
+            waiting = false;
+            within(task.get());
+          }
+        });
   }
 }

@@ -22,13 +22,15 @@ class RestTest {
   private final AtomicInteger messages = new AtomicInteger();
 
   RestTest() {
-    simulation.network().dropIf(envelope -> {
-      messages.incrementAndGet();
-      if (envelope.message() instanceof ToWorker.Committed notice) {
-        committed.set(notice.stamp().epoch());
-      }
-      return false;
-    });
+    simulation
+        .network()
+        .dropIf(envelope -> {
+          messages.incrementAndGet();
+          if (envelope.message() instanceof ToWorker.Committed notice) {
+            committed.set(notice.stamp().epoch());
+          }
+          return false;
+        });
     simulation.runFor(Duration.ofSeconds(2));
     Bank.SCHEMA.forEach(sql -> await(session().define(sql)));
     simulation.runFor(Duration.ofSeconds(30));
@@ -51,23 +53,27 @@ class RestTest {
     for (int round = 0; round < 10; round++) {
       long before = committed.get();
       simulation.await("an idle epoch", Duration.ofSeconds(6), () -> committed.get() > before);
-      simulation.runFor(Duration.ofMillis(100 + 333 * round));
+      simulation.runFor(Duration.ofMillis(100 + 333L * round));
       long resting = committed.get();
 
-      wires.append(simulation.random(), simulation.nodes().getFirst().platform().clock().wallMillis());
+      wires.append(
+          simulation.random(), simulation.nodes().getFirst().platform().clock().wallMillis());
 
-      simulation.await("the event's epoch", Duration.ofMillis(120), () -> committed.get() > resting);
+      simulation.await(
+          "the event's epoch", Duration.ofMillis(120), () -> committed.get() > resting);
       simulation.runFor(Duration.ofSeconds(20));
     }
     Snapshot snapshot = await(session().latest());
-    assertThat(await(session().query("SELECT sum(next_offset) FROM tidemark.source_offsets", snapshot)))
+    assertThat(
+            await(
+                session().query("SELECT sum(next_offset) FROM tidemark.source_offsets", snapshot)))
         .containsExactly("" + Arrays.stream(wires.ends()).sum());
   }
 
   @Test
   void aQueryReadsARecentEpochWheneverItComes() {
     for (int round = 0; round < 20; round++) {
-      simulation.runFor(Duration.ofMillis(290 * round));
+      simulation.runFor(Duration.ofMillis(290L * round));
       Duration asked = simulation.now();
 
       Snapshot snapshot = await(session().latest());

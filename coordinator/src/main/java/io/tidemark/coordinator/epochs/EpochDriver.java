@@ -1,9 +1,8 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.plan.ViewError;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.Broadcast;
 import io.tidemark.coordinator.placement.CopyIndex;
 import io.tidemark.coordinator.placement.Stalls;
@@ -11,6 +10,7 @@ import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.LogRecord;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
@@ -210,7 +210,10 @@ public final class EpochDriver {
   /** Returns whether the open epoch may stay open for long. */
   public boolean isResting() {
     Epoch open = epochs.peekLast();
-    return open != null && open.opener.resting() && cadence.isQuiet() && wantedEpoch < open.number();
+    return open != null
+        && open.opener.resting()
+        && cadence.isQuiet()
+        && wantedEpoch < open.number();
   }
 
   public void restartDeadline() {
@@ -327,7 +330,8 @@ public final class EpochDriver {
     SourceMonitor.Found found = watch.found(feed.source());
     return feed.reading()
         && found != null
-        && (found.ends().length > feed.starts().length || !Offsets.behind(feed.starts(), found.ends()).isEmpty());
+        && (found.ends().length > feed.starts().length
+            || !Offsets.behind(feed.starts(), found.ends()).isEmpty());
   }
 
   private boolean isAwaited(Epoch open) {
@@ -356,7 +360,9 @@ public final class EpochDriver {
     if (addressees.addAll(assignment.memberNodes())) {
       plan = plan.withCatalog(planned.catalog());
     }
-    ToWorker.Barrier barrier = new ToWorker.Barrier(timeMicros, plan, reassigns ? assignment : null, cadence.isQuiet() && !lastClosed);
+    ToWorker.Barrier barrier =
+        new ToWorker.Barrier(
+            timeMicros, plan, reassigns ? assignment : null, cadence.isQuiet() && !lastClosed);
     epochs.add(new Epoch(planned, barrier, assignment, List.copyOf(addressees), clock.nanos()));
     broadcast.send(addressees, barrier);
     inviteToRehearse(planned);
@@ -431,7 +437,8 @@ public final class EpochDriver {
     cadence.committed(proposedNanos - epoch.closedNanos, tempo());
     if (!next.builds().isEmpty()
         || next.errors().stream().anyMatch(ViewError::passes)
-        || epoch.results.stream().anyMatch(result -> result.changedRows() || result.mostEvents() > 0)) {
+        || epoch.results.stream()
+            .anyMatch(result -> result.changedRows() || result.mostEvents() > 0)) {
       cadence.stir();
     }
     summary.readings().forEach(reading -> reportFailure(epoch.planned.catalog(), reading));

@@ -52,7 +52,8 @@ public final class Pacing {
 
   /** Returns how long an epoch is at least. Behind, its fixed cost matters more than its delay. */
   Duration leastLength(Tempo tempo) {
-    Duration least = behind && tempo.epoch().compareTo(BEHIND_EPOCH) < 0 ? BEHIND_EPOCH : tempo.epoch();
+    Duration least =
+        behind && tempo.epoch().compareTo(BEHIND_EPOCH) < 0 ? BEHIND_EPOCH : tempo.epoch();
     return deepBacklog ? least.multipliedBy(2) : least;
   }
 

@@ -1,19 +1,17 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.plan.Relation;
-import java.util.TreeSet;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
 import io.tidemark.types.RelationId;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Cuts a backlog by record time. Sources that meet in a view may read only a window past the one
@@ -92,13 +90,16 @@ final class TimeCut {
         for (RelationId input : view.reads()) {
           RelationId one = first(towardsFirst, view.id());
           RelationId other = first(towardsFirst, input);
-          towardsFirst.put(one.compareTo(other) > 0 ? one : other, one.compareTo(other) > 0 ? other : one);
+          towardsFirst.put(
+              one.compareTo(other) > 0 ? one : other, one.compareTo(other) > 0 ? other : one);
         }
       }
       Map<RelationId, SortedSet<RelationId>> byFirst = new TreeMap<>();
       for (Relation.Source source : catalog.sources()) {
         if (catalog.hasPublishedReader(source.id())) {
-          byFirst.computeIfAbsent(first(towardsFirst, source.id()), _ -> new TreeSet<>()).add(source.id());
+          byFirst
+              .computeIfAbsent(first(towardsFirst, source.id()), _ -> new TreeSet<>())
+              .add(source.id());
         }
       }
       groups = List.copyOf(byFirst.values());
@@ -108,7 +109,9 @@ final class TimeCut {
 
   private static RelationId first(Map<RelationId, RelationId> towardsFirst, RelationId member) {
     RelationId at = member;
-    for (RelationId next = towardsFirst.get(at); next != null && !next.equals(at); next = towardsFirst.get(at)) {
+    for (RelationId next = towardsFirst.get(at);
+        next != null && !next.equals(at);
+        next = towardsFirst.get(at)) {
       at = next;
     }
     return at;

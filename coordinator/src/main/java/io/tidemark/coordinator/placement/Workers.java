@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.placement;
 
-import io.tidemark.types.Stamp;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.Placement;
@@ -13,6 +12,7 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.Stamp;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -71,7 +71,10 @@ public final class Workers {
     long now = clock.nanos();
     sequencer = status.work().writesWaiting() ? node : sequencer;
     Work work = status.work();
-    boolean later = work.generation() == busy.generation() ? work.opened() > busy.epoch() : work.generation() > busy.generation();
+    boolean later =
+        work.generation() == busy.generation()
+            ? work.opened() > busy.epoch()
+            : work.generation() > busy.generation();
     busy = later && !work.resting() ? new Stamp(work.generation(), work.opened()) : busy;
     if (last == null || last.status.incarnation() != status.incarnation()) {
       heard.put(node, new Heard(status, direct, now, now));
@@ -133,7 +136,10 @@ public final class Workers {
   /** Returns whether the node's heartbeat is on time. */
   public boolean isPrompt(NodeId node) {
     Heard last = heard.get(node);
-    return last != null && clock.nanos() - last.atNanos <= tempo.late().toNanos() + (last.status.work().resting() ? tempo.restingPause().toNanos() : 0);
+    return last != null
+        && clock.nanos() - last.atNanos
+            <= tempo.late().toNanos()
+                + (last.status.work().resting() ? tempo.restingPause().toNanos() : 0);
   }
 
   public boolean reportsDirectly(NodeId node) {

@@ -1,6 +1,5 @@
 package io.tidemark.server.http;
 
-import java.util.concurrent.TimeUnit;
 import static io.tidemark.plan.SystemRelations.BUILDS;
 import static io.tidemark.plan.SystemRelations.NODES;
 import static io.tidemark.plan.SystemRelations.PINS;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The system tables as gauges. Those that no leading coordinator supplies in time are left out. */
@@ -101,7 +101,8 @@ final class ClusterMetrics {
     try {
       // A resting cluster's newest epoch is seconds old, although no event waits.
       snapshot =
-          cluster.confirmed(Runnable::run)
+          cluster
+              .confirmed(Runnable::run)
               .exceptionally(_ -> cluster.newest())
               .completeOnTimeout(cluster.newest(), 1, TimeUnit.SECONDS)
               .join();

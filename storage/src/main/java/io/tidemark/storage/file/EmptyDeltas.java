@@ -10,8 +10,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * One frame of the log for the copies that an epoch has left unchanged. It takes about two bytes for
- * each, and is read back as their separate records, which all have its position.
+ * One frame of the log for the copies that an epoch has left unchanged. It takes about two bytes
+ * for each, and is read back as their separate records, which all have its position.
  */
 final class EmptyDeltas {
   /** Follows the kinds of {@link LogRecord}. */

@@ -34,8 +34,11 @@ public final class LogReader implements AutoCloseable {
       return null;
     }
     try {
-      for (LogRecord record : EmptyDeltas.recordsIn(file.getValue().readAt(position - file.getKey()))) {
-        if (record instanceof LogRecord.Append append && append.copy() == copy && append.stamp().equals(stamp)) {
+      for (LogRecord record :
+          EmptyDeltas.recordsIn(file.getValue().readAt(position - file.getKey()))) {
+        if (record instanceof LogRecord.Append append
+            && append.copy() == copy
+            && append.stamp().equals(stamp)) {
           return append;
         }
       }

@@ -1,8 +1,9 @@
 package io.tidemark.storage.shard;
 
 /**
- * Spaces out a job that visits all of a shard's tables, so that its cost follows the changes and not
- * the number of views. With few tables it runs every time. Its caller holds the tables' monitor.
+ * Spaces out a job that visits all of a shard's tables, so that its cost follows the changes and
+ * not the number of views. With few tables it runs every time. Its caller holds the tables'
+ * monitor.
  */
 final class Amortiser {
   private static final int TABLES_PER_CALL = 16;

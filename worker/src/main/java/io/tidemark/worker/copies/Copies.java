@@ -46,6 +46,7 @@ public final class Copies implements EpochPipeline.Replicas {
   private final WorkerContext context;
   private final Transfers transfers;
   private final TransferPace pace;
+  private final ApplyQueue applying;
   private final SortedMap<Integer, Copy> copies = new TreeMap<>();
   private Placement placement;
   private Stamp committed;
@@ -67,6 +68,7 @@ public final class Copies implements EpochPipeline.Replicas {
     this.placement = placement;
     this.transfers = transfers;
     pace = new TransferPace(context.clock());
+    applying = new ApplyQueue(context, this::applied);
     committed = placement.base();
     dueEpoch = committed.epoch();
     nextDueEpoch = dueEpoch;
@@ -125,6 +127,11 @@ public final class Copies implements EpochPipeline.Replicas {
             .network()
             .send(node, Channel.DATA, new DataMessage.Deltas(its.getFirst().stamp(), its)));
     syncIfEpochIsWhole();
+  }
+
+  @Override
+  public void applyBefore(long epoch) {
+    applying.applyBefore(epoch);
   }
 
   /** Takes deltas from their leader. */
@@ -239,22 +246,21 @@ public final class Copies implements EpochPipeline.Replicas {
     return obsolete;
   }
 
+  /** Gives the lanes the deltas that follow each copy's head, unless they still have some of it. */
   private void applyEarly(List<Copy> touched) {
-    SortedMap<Integer, List<Delta>> byLane = new TreeMap<>();
+    List<List<Delta>> runs = new ArrayList<>();
     for (Copy copy : touched) {
-      if (!copy.transferring) {
+      if (copy.isIdle()) {
+        List<Delta> run = new ArrayList<>();
         for (Delta next = copy.early.get(copy.queued.epoch() + 1);
             next != null && next.predecessor().equals(copy.queued);
             next = copy.early.get(copy.queued.epoch() + 1)) {
           copy.queued = next.stamp();
           unsyncedBytes += next.changes().length;
-          // One lane for each shard keeps its deltas in order.
-          byLane
-              .computeIfAbsent(
-                  Math.floorMod(
-                      Integer.reverseBytes(copy.shard * 0x9E3779B9), context.lanes().size()),
-                  _ -> new ArrayList<>())
-              .add(next);
+          run.add(next);
+        }
+        if (!run.isEmpty()) {
+          runs.add(run);
         }
         // A transfer will bring all that is committed by the time it starts.
         copy.early.headMap(Math.max(copy.queued.epoch(), dueEpoch), true).clear();
@@ -263,21 +269,21 @@ public final class Copies implements EpochPipeline.Replicas {
         copy.early.pollFirstEntry();
       }
     }
-    byLane.forEach((lane, deltas) ->
-        context
-            .tenure()
-            .run(
-                context.lanes().get(lane).loop(),
-                () -> {
-                  deltas.forEach(delta -> context.shard(delta.shard()).apply(delta));
-                  context
-                      .tenure()
-                      .onControlLoop(() -> {
-                        deltas.forEach(delta -> copy(delta.shard()).applied = delta.stamp());
-                        syncIfEpochIsWhole();
-                        onApplied.run();
-                      });
-                }));
+    applying.add(runs);
+  }
+
+  private void applied(List<Delta> heads) {
+    List<Copy> waiting = new ArrayList<>();
+    for (Delta head : heads) {
+      Copy copy = copy(head.shard());
+      copy.applied = head.stamp();
+      if (!copy.early.isEmpty()) {
+        waiting.add(copy);
+      }
+    }
+    syncIfEpochIsWhole();
+    applyEarly(waiting);
+    onApplied.run();
   }
 
   private void syncIfEpochIsWhole() {

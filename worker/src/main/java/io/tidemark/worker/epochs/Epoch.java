@@ -24,9 +24,11 @@ final class Epoch {
   int mostEvents;
   boolean changedRows;
 
-  /** Whether the leader lets it stay open for long, and no events have come for it here. Lanes clear it. */
+  /**
+   * Whether the leader lets it stay open for long, and no events have come for it here. Lanes clear
+   * it.
+   */
   volatile boolean resting;
-
 
   long timeMicros;
 

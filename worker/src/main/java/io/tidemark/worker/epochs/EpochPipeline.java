@@ -69,6 +69,9 @@ public final class EpochPipeline {
 
     /** Returns whether a copy's head is this epoch, and nothing else is about to change it. */
     boolean standsAt(int shard, long epoch);
+
+    /** Applies the waiting deltas of earlier epochs, on the lane that calls it. */
+    void applyBefore(long epoch);
   }
 
   /** Starts to wait for a barrier that makes this life of the worker a member. */
@@ -292,7 +295,7 @@ public final class EpochPipeline {
       tenure.run(
           context.lanes().get(lane).loop(),
           tenure.contained(() -> {
-            StageRun.LaneResult made = run.work(lane);
+            StageRun.LaneResult made = run.work(lane, replicas);
             tenure.onControlLoop(() -> {
               epoch.changedRows |= !made.deltas().stream().allMatch(Delta::isEmpty);
               replicas.sealed(made.deltas());

@@ -60,12 +60,14 @@ final class StageRun {
   }
 
   /** Works on a lane until no shard is left. */
-  LaneResult work(int lane) {
+  LaneResult work(int lane, EpochPipeline.Replicas replicas) {
     Dataflow dataflow = epoch.program.forStages(lane);
     List<Delta> deltas = new ArrayList<>();
     for (int i = next.getAndIncrement();
         i < shards.length && !context.tenure().hasEnded();
         i = next.getAndIncrement()) {
+      // An earlier epoch's commit must not wait for the whole of this stage.
+      replicas.applyBefore(epoch.stamp().epoch());
       Shard shard = context.shard(shards[i]);
       running.put(i, dataflow);
       if (writes != null && shards[i] == Dataflow.SINGLETON_SHARD) {

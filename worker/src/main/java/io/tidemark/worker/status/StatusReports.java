@@ -1,11 +1,11 @@
 package io.tidemark.worker.status;
 
-import io.tidemark.protocol.Tempo;
-import io.tidemark.runtime.Ticker;
 import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.Tempo;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Ticker;
 import io.tidemark.storage.Store;
 import io.tidemark.storage.Usage;
 import io.tidemark.worker.Utilisation;
@@ -23,7 +23,9 @@ public final class StatusReports {
 
   private static final int HEARTBEATS_PER_STORAGE_REPORT = 40;
 
-  /** A report on storage visits every table of every copy, so with many views it comes less often. */
+  /**
+   * A report on storage visits every table of every copy, so with many views it comes less often.
+   */
   private static final int ROWS_PER_STORAGE_PAUSE = 50;
 
   private static final int MOST_STORAGE_PAUSES = 30;
@@ -90,7 +92,10 @@ public final class StatusReports {
     Placement placement = now.placement();
     Tempo tempo = placement.grid().tempo();
     storagePause = tempo.heartbeat().multipliedBy(HEARTBEATS_PER_STORAGE_REPORT);
-    heartbeat = placement.version() == 0 ? WAITING : tempo.heartbeat().plus(now.work().resting() ? tempo.restingPause() : Duration.ZERO);
+    heartbeat =
+        placement.version() == 0
+            ? WAITING
+            : tempo.heartbeat().plus(now.work().resting() ? tempo.restingPause() : Duration.ZERO);
     beats.within(heartbeat);
     uplink.send(
         new ToCoordinator.WorkerStatus(
@@ -129,7 +134,8 @@ public final class StatusReports {
           uplink.send(report, false);
         }
         control.schedule(
-            storagePause.multipliedBy(Math.clamp(rows / ROWS_PER_STORAGE_PAUSE, 1, MOST_STORAGE_PAUSES)),
+            storagePause.multipliedBy(
+                Math.clamp(rows / ROWS_PER_STORAGE_PAUSE, 1, MOST_STORAGE_PAUSES)),
             () -> reportStorage(aside, store));
       });
     });
