@@ -25,7 +25,11 @@ needs; we did not measure it.
 
 ## Large payloads
 
-Byte arrays of 2 kB or more bypass CBOR. Each side copies them once, through a native buffer of 256 kB.
+Messages were CBOR at first. Its names took 2.6% of a loaded cluster's CPU (one profile at a million events a second, on a busy machine),
+and a parcel under 2 kB, which most are in a short epoch, was copied four times. `MessageCodec` now writes a record's components by
+position. Hand-written encoders would be faster still, but each new field would need two more lines that can be wrong.
+
+Byte arrays of 256 bytes or more bypass the encoding. Each side copies them once, through a native buffer of 256 kB.
 Bursts of 30 MB on one connection, in the same setting, with the CPU of both ends:
 
 | Message | Rate | CPU for 1 GB |
