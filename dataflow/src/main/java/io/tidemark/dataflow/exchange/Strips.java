@@ -10,8 +10,8 @@ import io.tidemark.types.ObjectVector;
 import io.tidemark.types.Vector;
 
 /**
- * One column as a few strips of longs: its NULLs, its numbers or lengths, and then its scales or
- * the words of its strings.
+ * One column as a few strips of longs: its NULLs, its numbers, and then their scales. A string's
+ * number is its length and first seven bytes, and further strips hold the rest.
  */
 final class Strips {
   static final int MAX_COUNT = 8;
@@ -19,13 +19,15 @@ final class Strips {
   private static final int NULLS = 0;
   private static final int MAIN = 1;
   private static final int FIRST_EXTRA = 2;
-  private static final int MAX_STRING_BYTES = (MAX_COUNT - FIRST_EXTRA) * Long.BYTES;
+  private static final int HEAD_BYTES = Long.BYTES - 1;
+  private static final int MAX_STRING_BYTES = HEAD_BYTES + (MAX_COUNT - FIRST_EXTRA) * Long.BYTES;
 
   private final long[][] strips = new long[MAX_COUNT][0];
 
   /** The main strip: the column's own array, if it has one of longs. */
   private long[] main = {};
 
+  private int[] lengths = {};
   private int inUse;
 
   /** Returns a bit for each strip that is in use. */
@@ -77,34 +79,36 @@ final class Strips {
   }
 
   private boolean splitStrings(BytesVector strings, int rows) {
-    long[] lengths = main;
+    long[] heads = main;
+    byte[] data = strings.data;
+    int[] starts = strings.starts;
+    int[] lengths = strings.hasNulls ? presentLengths(strings, rows) : strings.lengths;
     int longest = 0;
-    if (strings.hasNulls) {
-      for (int row = 0; row < rows; row++) {
-        lengths[row] = strings.nulls[row] ? 0 : strings.lengths[row];
-        longest = Math.max(longest, (int) lengths[row]);
-      }
-    } else {
-      for (int row = 0; row < rows; row++) {
-        lengths[row] = strings.lengths[row];
-      }
-      for (int row = 0; row < rows; row++) {
-        longest = Math.max(longest, strings.lengths[row]);
-      }
+    for (int row = 0; row < rows; row++) {
+      int length = lengths[row];
+      heads[row] = Words.prefix(data, starts[row], length) << Byte.SIZE | length;
+      longest = Math.max(longest, length);
     }
     if (longest > MAX_STRING_BYTES) {
       return false;
     }
-    int wordCount = Math.max(wordCount(), Math.ceilDiv(longest, Long.BYTES));
+    int wordCount = Math.max(wordCount(), Math.ceilDiv(longest - HEAD_BYTES, Long.BYTES));
     for (int word = 0; word < wordCount; word++) {
       long[] words = add(FIRST_EXTRA + word, rows);
-      int skipped = word * Long.BYTES;
+      int skipped = HEAD_BYTES + word * Long.BYTES;
       for (int row = 0; row < rows; row++) {
-        int left = Math.max(0, (int) lengths[row] - skipped);
-        words[row] = Words.prefix(strings.data, strings.starts[row] + skipped, left);
+        words[row] = Words.prefix(data, starts[row] + skipped, Math.max(0, lengths[row] - skipped));
       }
     }
     return true;
+  }
+
+  private int[] presentLengths(BytesVector strings, int rows) {
+    lengths = Scratch.atLeast(lengths, rows);
+    for (int row = 0; row < rows; row++) {
+      lengths[row] = strings.nulls[row] ? 0 : strings.lengths[row];
+    }
+    return lengths;
   }
 
   /** Gives a column this many rows. The caller fills the strips, and then calls {@link #join}. */
@@ -142,20 +146,22 @@ final class Strips {
 
   private void joinStrings(BytesVector strings, int rows) {
     int wordCount = wordCount();
-    int stride = wordCount * Long.BYTES;
+    int stride = (1 + wordCount) * Long.BYTES;
     strings.reserveBytes(stride * rows + Words.SLACK);
     strings.used = stride * rows;
-    long[] lengths = main;
-    for (int row = 0; row < rows; row++) {
-      strings.lengths[row] = (int) lengths[row];
-    }
-    for (int row = 0; row < rows; row++) {
-      strings.starts[row] = row * stride;
+    byte[] data = strings.data;
+    int[] starts = strings.starts;
+    int[] lengths = strings.lengths;
+    long[] heads = main;
+    for (int row = 0, at = 0; row < rows; row++, at += stride) {
+      Words.store(data, at, heads[row]);
+      starts[row] = at + 1;
+      lengths[row] = (int) heads[row] & 0xff;
     }
     for (int word = 0; word < wordCount; word++) {
       long[] words = strips[FIRST_EXTRA + word];
-      for (int row = 0, at = word * Long.BYTES; row < rows; row++, at += stride) {
-        Words.store(strings.data, at, words[row]);
+      for (int row = 0, at = (1 + word) * Long.BYTES; row < rows; row++, at += stride) {
+        Words.store(data, at, words[row]);
       }
     }
   }

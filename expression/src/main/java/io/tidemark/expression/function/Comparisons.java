@@ -102,24 +102,31 @@ final class Comparisons {
       BytesVector a = (BytesVector) arguments[0];
       BytesVector b = (BytesVector) arguments[1];
       long[] truths = ((LongVector) result).values;
+      byte[] left = a.data;
+      byte[] right = b.data;
+      int[] leftStarts = a.starts;
+      int[] rightStarts = b.starts;
+      int[] leftLengths = a.lengths;
+      int[] rightLengths = b.lengths;
+      long ifEqual = comparison.truth(0);
       for (int i = 0; i < count; i++) {
         int row = rows[i];
-        int length = b.lengths[row];
-        if (length > 0 && length <= Long.BYTES && hasWord(a, row) && hasWord(b, row)) {
-          long bits =
-              (long) LONGS.get(a.data, a.starts[row]) ^ (long) LONGS.get(b.data, b.starts[row]);
-          long difference = (bits << (Long.SIZE - Byte.SIZE * length)) | (a.lengths[row] ^ length);
-          truths[row] = comparison.truth(Long.signum(difference));
-        } else {
-          truths[row] =
-              comparison.truth(
-                  a.lengths[row] != length ? 1 : RowOrder.compareBytes(a, row, b, row));
+        int length = rightLengths[row];
+        int leftAt = leftStarts[row];
+        int rightAt = rightStarts[row];
+        long difference = leftLengths[row] ^ length;
+        if (length > 0 && length <= Long.BYTES && hasWord(left, leftAt) && hasWord(right, rightAt)) {
+          long bits = (long) LONGS.get(left, leftAt) ^ (long) LONGS.get(right, rightAt);
+          difference |= bits << (Long.SIZE - Byte.SIZE * length);
+        } else if (difference == 0) {
+          difference = RowOrder.compareBytes(a, row, b, row);
         }
+        truths[row] = ifEqual ^ ((difference | -difference) >>> (Long.SIZE - 1));
       }
     };
   }
 
-  private static boolean hasWord(BytesVector vector, int row) {
-    return vector.data.length - vector.starts[row] >= Long.BYTES;
+  private static boolean hasWord(byte[] data, int at) {
+    return data.length - at >= Long.BYTES;
   }
 }

@@ -27,7 +27,8 @@ public final class Prefetch {
     consume(sum);
   }
 
-  private static void consume(long sum) {
+  /** Takes the sum of a loop's loads, so that they are not dropped. */
+  public static void consume(long sum) {
     if (sum == UNLIKELY) {
       sink = sum;
     }

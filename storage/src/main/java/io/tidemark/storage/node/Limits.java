@@ -9,7 +9,7 @@ package io.tidemark.storage.node;
 public record Limits(long memoryBytes, long minLogBytes, long burstLogBytes) {
   private static final long LEAST_LOG_BYTES = 1 << 10;
   private static final long MAX_IDLE_LOG_BYTES = 8 << 20;
-  private static final long MAX_BURST_LOG_BYTES = 1 << 30;
+  private static final long MAX_BURST_LOG_BYTES = 2L << 30;
 
   public static Limits of(long memoryBytes) {
     return new Limits(

@@ -16,10 +16,10 @@ final class LogAllowance {
   private static final double LEAST_SHARE_OF_LIVE = 0.4;
 
   /** While the disk has room, a copy is written no more often than this, however small it is. */
-  private static final long BURST_NANOS = Duration.ofSeconds(15).toNanos();
+  private static final long BURST_NANOS = Duration.ofSeconds(20).toNanos();
 
-  private static final int LAGS_PER_BURST = 5;
-  private static final int FREE_BYTES_PER_BURST_BYTE = 8;
+  private static final int LAGS_PER_BURST = 7;
+  private static final int FREE_BYTES_PER_BURST_BYTE = 4;
 
   private record Sample(long nanos, long loggedBytes) {}
 

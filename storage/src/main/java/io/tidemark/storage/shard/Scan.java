@@ -14,6 +14,8 @@ final class Scan {
   private final Page pinned = new Page();
   private final Page visible = new Page();
   private int[] doubtful = {};
+  private int doubtfulCount;
+  private int[] walking = {};
   private long[] earlier = {};
   private boolean finished;
 
@@ -37,18 +39,17 @@ final class Scan {
    * shared lock until it has read them.
    */
   Page next(Table table, int limit) {
-    limit = Math.min(limit, Page.MAX_ROWS);
-    int count = collect(table, limit);
+    limit = Math.min(limit, table.rows.rowsPerPage());
+    collect(table, limit);
     History history = table.history;
     if (history != null && epoch.pinned) {
       merge(history, limit, this::addVisible);
       return visible;
     }
     finished = !cursor.advancePast(newest);
-    for (int i = 0; i < count; i++) {
-      newest.set(doubtful[i], tables.visible(newest.row(doubtful[i]), epoch));
+    if (markGaps()) {
+      newest.closeGaps();
     }
-    newest.closeGaps();
     return newest;
   }
 
@@ -59,29 +60,62 @@ final class Scan {
   }
 
   /**
-   * Takes a page of the newest rows, and returns how many of them the epoch may not see as they
-   * are. Those are few and come at random, so it finds them without a branch to mispredict.
+   * Takes a page of rows, and follows their versions back as far as the undo log leads to the
+   * epoch's. Rows that it may not see as they are come at random, so they are found without a branch.
    */
-  private int collect(Table table, int limit) {
+  private void collect(Table table, int limit) {
     table.rows.collect(cursor, limit, newest);
-    if (doubtful.length < newest.size()) {
-      doubtful = new int[newest.size()];
-      earlier = new long[newest.size()];
+    int size = newest.size();
+    if (doubtful.length < size) {
+      doubtful = new int[size];
+      walking = new int[size];
+      earlier = new long[size];
     }
+    int[] doubtful = this.doubtful;
+    long lastSeen = epoch.mark - 1;
     int count = 0;
-    for (int i = 0; i < newest.size(); i++) {
+    for (int i = 0; i < size; i++) {
       long header = Row.header(newest.row(i));
       doubtful[count] = i;
-      count +=
-          (int)
-              (((epoch.mark - 1 - Row.versionIn(header)) | Row.valueLengthIn(header))
-                  >>> (Long.SIZE - 1));
+      count += (int) (((lastSeen - Row.versionIn(header)) | Row.valueLengthIn(header)) >>> (Long.SIZE - 1));
     }
+    doubtfulCount = count;
+    System.arraycopy(doubtful, 0, walking, 0, count);
+    while (count > 0) {
+      count = stepBack(count);
+    }
+  }
+
+  /**
+   * Moves the rows that are still too new one version back, and returns how many it moved. A hot row
+   * has a version in every epoch, and so all rows step together, for their cache misses to overlap.
+   */
+  private int stepBack(int count) {
+    long oldest = Math.max(epoch.mark, tables.undo.start());
+    int moving = 0;
     for (int i = 0; i < count; i++) {
-      earlier[i] = tables.undo.firstLook(newest.row(doubtful[i]));
+      long version = Row.version(newest.row(walking[i]));
+      walking[moving] = walking[i];
+      earlier[moving] = version;
+      moving += (int) ((oldest - 1 - version) >>> (Long.SIZE - 1));
     }
-    Prefetch.each(earlier, 0, count, Row.COMPACT_BYTES);
-    return count;
+    for (int i = 0; i < moving; i++) {
+      earlier[i] = tables.undo.entry(earlier[i]);
+      newest.set(walking[i], earlier[i]);
+    }
+    Prefetch.each(earlier, 0, moving, Row.COMPACT_BYTES);
+    return moving;
+  }
+
+  /** Takes out the rows of which the epoch sees nothing, and tells whether there are any. */
+  private boolean markGaps() {
+    boolean hasGaps = false;
+    for (int i = 0; i < doubtfulCount; i++) {
+      long row = tables.visible(newest.row(doubtful[i]), epoch);
+      newest.set(doubtful[i], row);
+      hasGaps |= row == Row.NONE;
+    }
+    return hasGaps;
   }
 
   /** Merges the two pages as far as both are known. */

@@ -91,12 +91,6 @@ final class UndoLog {
     return row;
   }
 
-  /** Returns where {@link #visible} first looks after a row, or else the row. */
-  long firstLook(long row) {
-    long version = Row.version(row);
-    return version >= start ? entry(version) : row;
-  }
-
   /** Returns the positions of the run's entries with versions from one up to before a mark. */
   long[] versionsIn(UndoRun run, long first, long mark, boolean withTombstones) {
 

@@ -65,7 +65,7 @@ final class VersionWriter {
       if (history != null) {
         scan.nextVersions(table, history, (recent, older) -> write(recent, older, records));
       } else {
-        Page page = scan.next(table, Page.MAX_ROWS);
+        Page page = scan.next(table, Integer.MAX_VALUE);
         long oldestMark = epochs.getFirst().mark;
         for (int i = records.writeCompact(page, 0, firstNewVersion, oldestMark);
             i < page.size();

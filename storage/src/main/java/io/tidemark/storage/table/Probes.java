@@ -45,7 +45,7 @@ public final class Probes {
       hinted = end;
     }
     if (end - first > 1) {
-      Prefetch.each(hints, first, end, map.bytesToPrefetch());
+      Row.prefetch(hints, first, end);
     }
     return end;
   }

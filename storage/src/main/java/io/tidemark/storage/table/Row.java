@@ -1,5 +1,6 @@
 package io.tidemark.storage.table;
 
+import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.storage.format.Words;
 import io.tidemark.storage.memory.Memory;
 import io.tidemark.storage.memory.Native;
@@ -186,6 +187,18 @@ public final class Row {
 
   static boolean hasKey(long cell, byte[] data, int at, int length) {
     return keyLength(cell) == length && Words.equal(key(cell), data, at, length);
+  }
+
+  /** Fetches each cell's first cache line, and then the next one if its row goes on there. */
+  static void prefetch(long[] cells, int from, int to) {
+    Prefetch.each(cells, from, to, Long.BYTES);
+    long sum = 0;
+    for (int i = from; i < to; i++) {
+      long header = header(cells[i]);
+      int payload = Words.padded(keyLengthIn(header)) + Words.padded(valueLengthIn(header));
+      sum += Native.getLong(cells[i] + Math.min(payload, USUAL_BYTES));
+    }
+    Prefetch.consume(sum);
   }
 
   /** Makes a cell hold no key. Only its first two words are taken. */

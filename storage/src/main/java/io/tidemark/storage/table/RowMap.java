@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class RowMap {
   private static final int MIN_WASTED_BYTES = 4096;
 
+  private static final int COMPACT_ROWS_PER_PAGE = 4 * Page.MAX_ROWS;
+
   final long seed;
   final RowHeap heap;
   HashIndex index;
@@ -136,7 +138,8 @@ public final class RowMap {
       int found = after == null ? ~0 : seek(newKey().set(after));
       page.fill(index, found < 0 ? ~found : found + 1, heap);
     }
-    page.prefetch(bytesToPrefetch());
+    // A compact row lies in a single cache line.
+    page.prefetch(isMostlyCompact() ? Long.BYTES : Row.USUAL_BYTES);
   }
 
   public void free() {
@@ -147,9 +150,13 @@ public final class RowMap {
     }
   }
 
-  /** Returns how much of each row is worth fetching ahead. A compact one lies in a single line. */
-  int bytesToPrefetch() {
-    return heap.usedBytes() <= (Row.COMPACT_BYTES + 1L) * size() ? Long.BYTES : Row.USUAL_BYTES;
+  /** Returns how many rows a scan should take at once. */
+  public int rowsPerPage() {
+    return isMostlyCompact() ? COMPACT_ROWS_PER_PAGE : Page.MAX_ROWS;
+  }
+
+  private boolean isMostlyCompact() {
+    return heap.usedBytes() <= (Row.COMPACT_BYTES + 2L) * size();
   }
 
   private long initialize(int reference, Key key) {
