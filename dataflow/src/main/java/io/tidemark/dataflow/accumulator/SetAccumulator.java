@@ -27,7 +27,6 @@ abstract class SetAccumulator extends Accumulator {
   private static final int TYPICAL_ENTRY_OVERHEAD = 2;
   private static final int NO_VALUE = Varint.single(0);
   private static final int ONE_VALUE = Varint.single(2);
-  private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
 
   final ValueCounts values = new ValueCounts();
 
@@ -45,10 +44,14 @@ abstract class SetAccumulator extends Accumulator {
   private long[] sideCounts = {};
 
   /**
-   * For each group, the whole stored state of a tiny set that this epoch leaves as it is: its
-   * bytes, and their number in the highest. It is zero for any other group.
+   * Stored values that are never retracted stay encoded, and {@link #values} has only new ones. For
+   * each group, how many those are and where they lie in {@link #keptData}.
    */
-  private long[] unchanged = {};
+  private int[] keptCounts = {};
+
+  private int[] keptStarts = {};
+  private int[] keptLengths = {};
+  private byte[] keptData = new byte[Words.SLACK];
 
   SetAccumulator(boolean retractable) {
     this.retractable = retractable;
@@ -64,7 +67,9 @@ abstract class SetAccumulator extends Accumulator {
   public final void reserve(int groupCount) {
     values.reserve(groupCount);
     spilled = Scratch.atLeast(spilled, groupCount);
-    unchanged = Scratch.atLeast(unchanged, groupCount);
+    keptCounts = Scratch.atLeast(keptCounts, groupCount);
+    keptStarts = Scratch.atLeast(keptStarts, groupCount);
+    keptLengths = Scratch.atLeast(keptLengths, groupCount);
     summaries.forEach(summary -> summary.reserve(groupCount));
   }
 
@@ -72,7 +77,8 @@ abstract class SetAccumulator extends Accumulator {
   public final void clear(int groupCount) {
     values.clear(groupCount);
     Arrays.fill(spilled, 0, groupCount, 0);
-    Arrays.fill(unchanged, 0, groupCount, 0);
+    Arrays.fill(keptCounts, 0, groupCount, 0);
+    Arrays.fill(keptLengths, 0, groupCount, 0);
     summaries.forEach(summary -> summary.clear(groupCount));
   }
 
@@ -96,8 +102,11 @@ abstract class SetAccumulator extends Accumulator {
 
   @Override
   public final void mergeStored(StateReader in) {
-    for (int i = keepTiny(in, 0); i < in.count; i = keepTiny(in, i + 1)) {
-      merge(in, i);
+    keptData = in.data;
+    for (int i = 0; i < in.count; i++) {
+      if (retractable || !keep(in, i)) {
+        merge(in, i);
+      }
     }
     summaries.forEach(summary -> summary.merge(in));
   }
@@ -116,38 +125,39 @@ abstract class SetAccumulator extends Accumulator {
   }
 
   /**
-   * Keeps stored states as they are, for as long as they are tiny and their groups bring no other
-   * value. Returns the first other cursor.
+   * Keeps a stored set as it is encoded, and cancels the new values that it has. Returns false, with
+   * the cursor unmoved, if the set is or becomes too large for its row.
    */
-  private int keepTiny(StateReader in, int from) {
+  private boolean keep(StateReader in, int cursor) {
     byte[] data = in.data;
-    int[] positions = in.positions;
-    int[] groups = in.groups;
-    int i = from;
-    for (int end = retractable ? 0 : in.count; i < end; i++) {
-      int group = groups[i];
-      long word = Words.loadWithin(data, positions[i]);
-      int length = tinyLength(word);
-      long state = word & ~(-1L << (Byte.SIZE * length));
-      if (length >= Long.BYTES || (values.size(group) != 0 && state != onlyValue(group))) {
-        break;
+    int group = in.groups[cursor];
+    int start = in.positions[cursor] + 1;
+    long word = Words.loadWithin(data, start - 1);
+    int count = ((int) word & 0xff) >>> 2;
+    int at = start + tinyLength(word) - 1;
+    if (at - start >= Long.BYTES - 1 || values.size(group) > 0) {
+      // The header must be one byte, and name no values in the side table.
+      if ((word & 0b11) != NO_VALUE) {
+        return false;
       }
-      values.drop(group);
-      unchanged[group] = state | (long) length << LENGTH_SHIFT;
-      positions[i] += length;
+      at = start;
+      for (int left = count; left > 0; left--) {
+        int lengthBytes = Varint.length(data, at);
+        int length = (int) Varint.read(data, at, lengthBytes);
+        if (values.size(group) > 0) {
+          values.cancel(group, data, at + lengthBytes, length);
+        }
+        at += lengthBytes + length;
+      }
+      if (at - start + count + values.bytes(group, TYPICAL_ENTRY_OVERHEAD) > MAX_INLINE_BYTES) {
+        return false;
+      }
     }
-    return i;
-  }
-
-  /** Returns the state of a group's set if that is one short value, or else no tiny state. */
-  private long onlyValue(int group) {
-    int entry = values.first(group);
-    int length = values.length(entry);
-    return values.size(group) > 1 || length > Long.BYTES - 3
-        ? -1
-        : ONE_VALUE
-            | Varint.single(length) << Byte.SIZE
-            | Words.prefix(values.data(), values.start(entry), length) << Short.SIZE;
+    keptCounts[group] = count;
+    keptStarts[group] = start;
+    keptLengths[group] = at - start;
+    in.positions[cursor] = at;
+    return true;
   }
 
   /**
@@ -199,7 +209,7 @@ abstract class SetAccumulator extends Accumulator {
   public final void measure(StateWriter out) {
     out.needNumbers(1);
     for (int group = 0; group < out.groupCount; group++) {
-      out.needBytes(group, values.bytes(group, 2 * Varint.MAX_BYTES));
+      out.needBytes(group, keptLengths[group] + Words.SLACK + values.bytes(group, 2 * Varint.MAX_BYTES));
     }
     summaries.forEach(summary -> summary.measure(out));
   }
@@ -207,13 +217,8 @@ abstract class SetAccumulator extends Accumulator {
   @Override
   public final void write(StateWriter out) {
     for (int group = 0; group < out.groupCount; group++) {
-      long state = unchanged[group];
-      if (state != 0) {
-        Words.store(out.data, out.positions[group], state);
-        out.positions[group] += (int) (state >>> LENGTH_SHIFT);
-        continue;
-      }
-      out.unsigned(group, 2L * values.size(group) + Long.signum(spilled[group]));
+      out.unsigned(group, 2L * (keptCounts[group] + values.size(group)) + Long.signum(spilled[group]));
+      out.shortRaw(group, keptData, keptStarts[group], keptLengths[group]);
       if (spilled[group] > 0) {
         out.unsigned(group, spilled[group]);
       }

@@ -74,6 +74,12 @@ public final class StateWriter {
     positions[group] += length;
   }
 
+  /** As {@link #raw}, for a row that has room for {@link Words#SLACK} more bytes. */
+  void shortRaw(int group, byte[] source, int start, int length) {
+    Words.copy(source, start, data, positions[group], length);
+    positions[group] += length;
+  }
+
   void bytes(int group, byte[] value) {
     unsigned(group, value.length);
     raw(group, value, 0, value.length);

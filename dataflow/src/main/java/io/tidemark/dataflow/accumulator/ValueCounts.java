@@ -68,10 +68,7 @@ final class ValueCounts {
   }
 
   void add(int group, byte[] data, int start, int length, long count) {
-    long print =
-        length < Long.BYTES
-            ? Words.prefix(data, start, length) | (long) length << LENGTH_SHIFT
-            : Hashing.hash(data, start, length) | Long.MIN_VALUE;
+    long print = printOf(data, start, length);
     int entry = find(group, print, data, start, length);
     if (entry == NO_ENTRY) {
       entry = append(group, print, data, start, length);
@@ -81,6 +78,22 @@ final class ValueCounts {
     int change = (Long.signum(counts[entry]) & 1) - (Long.signum(before) & 1);
     sizes[group] += change;
     bytes[group] += change * length;
+  }
+
+  /** Removes a value from a group that may have it. */
+  void cancel(int group, byte[] data, int start, int length) {
+    int entry = find(group, printOf(data, start, length), data, start, length);
+    if (entry != NO_ENTRY && counts[entry] != 0) {
+      counts[entry] = 0;
+      sizes[group]--;
+      bytes[group] -= length;
+    }
+  }
+
+  private static long printOf(byte[] data, int start, int length) {
+    return length < Long.BYTES
+        ? Words.prefix(data, start, length) | (long) length << LENGTH_SHIFT
+        : Hashing.hash(data, start, length) | Long.MIN_VALUE;
   }
 
   private int find(int group, long print, byte[] data, int start, int length) {

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  * threshold. While there are enough, no later row can matter. Its output is the threshold, with
  * weight 1 to impose it, and with -1 to lift it, in the same epoch in which the count falls short.
  *
- * <p>The stored value is the number of spare rows, the count, and the threshold if there is one.
+ * <p>The stored value is the number of spare rows, the count, for how many epochs too many rows have come, and the threshold if there is one.
  */
 public final class SharedThreshold implements Operator {
   /** Lifting has every shard read its input again, so each time the next comes much later. */
@@ -46,6 +46,7 @@ public final class SharedThreshold implements Operator {
   private final Tally changes = new Tally();
   private long spare;
   private long count;
+  private long crowdedEpochs;
 
   /**
    * Creates an operator whose state is one more key in the filters' table.
@@ -77,11 +78,11 @@ public final class SharedThreshold implements Operator {
         arrivals += Math.max(0, input.weight(row));
       }
     }
-    if (imposes && arrivals > 2 * (wanted + spare) && tighten(input, rows, size)) {
+    crowdedEpochs = imposes && arrivals > 2 * (wanted + spare) ? crowdedEpochs + 1 : 0;
+    // New leaders in every epoch, as by time, pass any threshold. So it is tried ever more rarely.
+    if (Long.bitCount(crowdedEpochs) == 1 && tighten(input, rows, size)) {
       output.accept(new Batch(threshold, 1));
-    } else if (!hasThreshold()) {
-      return;
-    } else if (count < wanted) {
+    } else if (hasThreshold() && count < wanted) {
       output.accept(new Batch(threshold, 1, new long[] {-1}));
       thresholdBytes.clear();
       spare = Math.min(SPARE_GROWTH * spare, MAX_SPARE);
@@ -132,12 +133,16 @@ public final class SharedThreshold implements Operator {
     state.get(table, key, value);
     thresholdBytes.clear();
     spare = wanted + MIN_SPARE;
+    count = 0;
+    crowdedEpochs = 0;
     if (!value.isNull(0)) {
       int countAt = Varints.skip(value.data, value.starts[0]);
-      int rowAt = Varints.skip(value.data, countAt);
+      int epochsAt = Varints.skip(value.data, countAt);
+      int rowAt = Varints.skip(value.data, epochsAt);
       int end = value.starts[0] + value.lengths[0];
       spare = Varints.read(value.data, value.starts[0]);
       count = Varints.read(value.data, countAt);
+      crowdedEpochs = Varints.read(value.data, epochsAt);
       if (rowAt < end) {
         setThreshold(value.data, rowAt, end - rowAt);
       }
@@ -147,8 +152,10 @@ public final class SharedThreshold implements Operator {
   private void store(ShardWriter state) {
     int rowBytes = hasThreshold() ? thresholdBytes.lengths[0] : 0;
     value.clear();
-    value.reserveBytes(2 * Varints.MAX_BYTES + rowBytes);
-    int rowAt = Varints.write(value.data, Varints.write(value.data, 0, spare), count);
+    value.reserveBytes(3 * Varints.MAX_BYTES + rowBytes);
+    int countAt = Varints.write(value.data, 0, spare);
+    int epochsAt = Varints.write(value.data, countAt, hasThreshold() ? count : 0);
+    int rowAt = Varints.write(value.data, epochsAt, crowdedEpochs);
     System.arraycopy(thresholdBytes.data, 0, value.data, rowAt, rowBytes);
     value.addWritten(rowAt + rowBytes);
     state.put(table, key, value);

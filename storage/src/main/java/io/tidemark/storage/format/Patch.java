@@ -17,10 +17,14 @@ public final class Patch {
   /** Overwrites a value with bytes from the heap, and writes how they differ. */
   public static void write(
       Output out, long value, int oldLength, byte[] source, int from, int length) {
+    out.reserve(Words.padded(length) + Words.padded(length) / Long.BYTES);
+    out.size = write(out.data, out.size, value, oldLength, source, from, length);
+  }
+
+  /** As the other {@code write}, at a position that has room. Returns the one after the patch. */
+  public static int write(
+      byte[] data, int mask, long value, int oldLength, byte[] source, int from, int length) {
     int padded = Words.padded(length);
-    out.reserve(padded + padded / Long.BYTES);
-    byte[] data = out.data;
-    int mask = out.size;
     int at = mask + padded / Long.BYTES;
     for (int offset = 0; offset != padded; offset += Long.BYTES) {
       long word = Words.read(source, from + offset, length - offset);
@@ -31,14 +35,17 @@ public final class Patch {
       Words.write(data, at, Long.compress(difference, changed * 0xff));
       at += Long.bitCount(changed);
     }
-    out.size = at;
+    return at;
   }
 
   /** Changes a value as {@link #write} did. */
   public static void apply(Input in, long value, int oldLength, int length) {
+    in.at = apply(in.data, in.at, value, oldLength, length);
+  }
+
+  /** As the other {@code apply}, from a position. Returns the one after the patch. */
+  public static int apply(byte[] data, int mask, long value, int oldLength, int length) {
     int padded = Words.padded(length);
-    byte[] data = in.data;
-    int mask = in.at;
     int at = mask + padded / Long.BYTES;
     for (int offset = 0; offset != padded; offset += Long.BYTES) {
       long changed = Long.expand(data[mask++], LOW_BITS);
@@ -46,7 +53,7 @@ public final class Patch {
       Native.putLong(value + offset, difference ^ oldWord(value, oldLength, offset));
       at += Long.bitCount(changed);
     }
-    in.at = at;
+    return at;
   }
 
   /** Writes the patch of a value of one or two words, and returns the position after it. */

@@ -43,21 +43,17 @@ public final class Words {
 
   /** Copies bytes onto the heap, and may overwrite {@link #LOAD_SLACK_BYTES} more after them. */
   public static void load(long address, int length, byte[] data, int at) {
-    loadShort(address, length, data, at);
-    if (length > 2 * Long.BYTES) {
+    // A word past the end is not read, since it could be a cache miss.
+    write(data, at, Native.getLong(address));
+    write(data, at + 8, Native.getLong(address + (Long.BYTES & ifTwo(length))));
+    if (length > 16) {
       write(data, at + 16, Native.getLong(address + 16));
-      write(data, at + 24, Native.getLong(address + 24));
+      write(data, at + 24, Native.getLong(address + 16 + (Long.BYTES & ifTwo(length - 16))));
       if (length > LOAD_SLACK_BYTES) {
         Native.load(
             address + LOAD_SLACK_BYTES, data, at + LOAD_SLACK_BYTES, length - LOAD_SLACK_BYTES);
       }
     }
-  }
-
-  /** Writes two words, but reads a second only if the bytes have one: it could be a cache miss. */
-  public static void loadShort(long address, int length, byte[] data, int at) {
-    write(data, at, Native.getLong(address));
-    write(data, at + Long.BYTES, Native.getLong(address + (Long.BYTES & ifTwo(length))));
   }
 
   /** Returns all ones if a string of this length has a second word, and otherwise zero. */

@@ -25,7 +25,7 @@ public final class RecordWriter {
   static final int OLDER = -3;
 
   /** A block may pass its size by this many records. */
-  private static final int COMPACT_ROWS_AT_ONCE = 16;
+  private static final int SHORT_ROWS_AT_ONCE = 16;
 
   private final Output out;
   private final long[] epochs;
@@ -75,15 +75,15 @@ public final class RecordWriter {
   }
 
   /**
-   * Does {@link #write} for a page's rows, as long as they are compact and have versions from one
+   * Does {@link #write} for a page's rows, as long as they are short and have versions from one
    * up to before a mark. Returns the index of the first other row.
    */
-  public int writeCompact(Page page, int from, long firstVersion, long mark) {
+  public int writeShort(Page page, int from, long firstVersion, long mark) {
     int i = from;
     for (int end = i; i == end && i < page.size() && epochs.length > 0; ) {
       int first = i;
-      end = Math.min(page.size(), i + COMPACT_ROWS_AT_ONCE);
-      out.reserve(COMPACT_ROWS_AT_ONCE * 2 * (1 + Row.MAX_COMPACT_LENGTH));
+      end = Math.min(page.size(), i + SHORT_ROWS_AT_ONCE);
+      out.reserve(SHORT_ROWS_AT_ONCE * (2 + Row.MAX_SHORT_KEY + Row.MAX_SHORT_VALUE));
       byte[] data = out.array();
       int at = out.size();
       for (; i < end; i++) {
@@ -92,14 +92,14 @@ public final class RecordWriter {
         long version = Row.versionIn(header);
         int keyLength = Row.keyLengthIn(header);
         int length = Row.valueLengthIn(header);
-        if (Row.compactness(keyLength, length) < 0 || version < firstVersion || version >= mark) {
+        if (!Row.isShort(keyLength, length) || version < firstVersion || version >= mark) {
           break;
         }
         data[at] = Varints.small(keyLength);
-        Words.loadShort(row + Row.HEADER_BYTES, keyLength, data, at + 1);
+        Words.load(row + Row.HEADER_BYTES, keyLength, data, at + 1);
         at += 1 + keyLength;
         data[at] = Varints.small(length);
-        Words.loadShort(Row.compactValue(row, keyLength), length, data, at + 1);
+        Words.load(Row.shortValue(row, keyLength), length, data, at + 1);
         at += 1 + length;
       }
       if (i > first) {

@@ -154,9 +154,9 @@ class EpochReader implements ShardReader {
     History history = epoch.pinned ? table.history : null;
     boolean needsDisk = needsDisk(table);
     IntStream.Builder misses = null;
-    for (int i = probes.addCompactValues(from, to, epoch.mark, values);
+    for (int i = probes.addShortValues(from, to, epoch.mark, values);
         i < to;
-        i = probes.addCompactValues(i + 1, to, epoch.mark, values)) {
+        i = probes.addShortValues(i + 1, to, epoch.mark, values)) {
       long newest = probes.findUnchanged(i);
       long row = newest == Row.NONE ? Row.NONE : tables.visible(newest, epoch);
       if (row == Row.NONE && history != null) {

@@ -118,7 +118,7 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
           keys.size,
           (from, to) -> {
             for (int i = from; i < to; i++) {
-              i = CompactChanges.apply(table, tables.undo, probes, i, to, in);
+              i = ShortRows.apply(table, tables.undo, probes, i, to, in);
               if (i < to) {
                 apply(table, probes, i, in);
               }
@@ -159,7 +159,7 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
         (from, to) -> {
           for (int i = from; i < to; i++) {
             if (!table.isPartial) {
-              i = CompactChanges.put(table, tables.undo, probes, i, to, values, run);
+              i = ShortRows.put(table, tables.undo, probes, i, to, values, run);
             }
             if (i < to) {
               put(table, probes, i, values, run);

@@ -54,12 +54,10 @@ final class UndoLog {
     return position;
   }
 
-  /** Returns how many of the table's compact rows a caller may itself save from {@link #end} on. */
-  int compactRoom(Table table) {
+  /** Returns up to where a caller may itself save rows of the table, from {@link #end} on. */
+  long limitFor(Table table) {
     UndoRun run = lastRun;
-    return run != null && run.table == table && run.end == tape.end()
-        ? tape.room() / Row.COMPACT_BYTES
-        : 0;
+    return run != null && run.table == table && run.end == tape.end() ? run.end + tape.room() : 0;
   }
 
   /** Returns what turns a position in that room into an address. */
@@ -68,7 +66,7 @@ final class UndoLog {
   }
 
   /** Takes in what the caller has saved there, up to a position. */
-  void addCompact(long end) {
+  void addSaved(long end) {
     UndoRun run = lastRun;
     if (run != null && end > tape.end()) {
       var _ = tape.append((int) (end - tape.end()));

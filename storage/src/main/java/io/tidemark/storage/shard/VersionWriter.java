@@ -67,9 +67,9 @@ final class VersionWriter {
       } else {
         Page page = scan.next(table, Integer.MAX_VALUE);
         long oldestMark = epochs.getFirst().mark;
-        for (int i = records.writeCompact(page, 0, firstNewVersion, oldestMark);
+        for (int i = records.writeShort(page, 0, firstNewVersion, oldestMark);
             i < page.size();
-            i = records.writeCompact(page, i + 1, firstNewVersion, oldestMark)) {
+            i = records.writeShort(page, i + 1, firstNewVersion, oldestMark)) {
           long row = page.row(i);
           if (Row.version(row) >= oldestMark) {
             write(row, Row.NONE, records);

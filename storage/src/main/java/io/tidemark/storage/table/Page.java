@@ -105,7 +105,7 @@ public final class Page {
   public void copyTo(BytesVector keys, BytesVector values) {
     keys.reserve(keys.size + size);
     values.reserve(values.size + size);
-    for (int i = copyCompact(0, keys, values); i < size; i = copyCompact(i + 1, keys, values)) {
+    for (int i = copyShort(0, keys, values); i < size; i = copyShort(i + 1, keys, values)) {
       long row = rows[i];
       if (!Row.isDeleted(row)) {
         Row.addKey(row, keys);
@@ -114,10 +114,10 @@ public final class Page {
     }
   }
 
-  /** Appends rows up to the first that is not compact, and returns its index. */
-  private int copyCompact(int from, BytesVector keys, BytesVector values) {
-    keys.reserveBytes((size - from) * Row.MAX_COMPACT_LENGTH);
-    values.reserveBytes((size - from) * Row.MAX_COMPACT_LENGTH + Words.LOAD_SLACK_BYTES);
+  /** Appends rows up to the first that is not short, and returns its index. */
+  private int copyShort(int from, BytesVector keys, BytesVector values) {
+    keys.reserveBytes((size - from) * Row.MAX_SHORT_KEY + Words.LOAD_SLACK_BYTES);
+    values.reserveBytes((size - from) * Row.MAX_SHORT_VALUE + Words.LOAD_SLACK_BYTES);
     int keyAt = keys.used;
     int valueAt = values.used;
     int keyShift = keys.size - from;
@@ -128,14 +128,14 @@ public final class Page {
       long header = Row.header(row);
       int keyLength = Row.keyLengthIn(header);
       int length = Row.valueLengthIn(header);
-      if (Row.compactness(keyLength, length) < 0) {
+      if (!Row.isShort(keyLength, length)) {
         break;
       }
-      Words.loadShort(row + Row.HEADER_BYTES, keyLength, keys.data, keyAt);
+      Words.load(row + Row.HEADER_BYTES, keyLength, keys.data, keyAt);
       keys.starts[keyShift + i] = keyAt;
       keys.lengths[keyShift + i] = keyLength;
       keyAt += keyLength;
-      Words.loadShort(Row.compactValue(row, keyLength), length, values.data, valueAt);
+      Words.load(Row.shortValue(row, keyLength), length, values.data, valueAt);
       values.starts[valueShift + i] = valueAt;
       values.lengths[valueShift + i] = length;
       valueAt += length;

@@ -75,11 +75,11 @@ public final class Probes {
   }
 
   /**
-   * Appends the values of prepared keys, for as long as their hints are compact rows of versions
+   * Appends the values of prepared keys, for as long as their hints are short rows of versions
    * before the mark. Returns the index of the first other key.
    */
-  public int addCompactValues(int from, int to, long mark, BytesVector values) {
-    values.reserveBytes((to - from) * Row.MAX_COMPACT_LENGTH + Words.LOAD_SLACK_BYTES);
+  public int addShortValues(int from, int to, long mark, BytesVector values) {
+    values.reserveBytes((to - from) * Row.MAX_SHORT_VALUE + Words.LOAD_SLACK_BYTES);
     int at = values.used;
     int shift = values.size - from;
     int i = from;
@@ -88,12 +88,12 @@ public final class Probes {
       long header = Row.header(row);
       int keyLength = keys.lengths[i];
       int length = Row.valueLengthIn(header);
-      if (Row.compactness(keyLength, length) < 0
+      if (!Row.isShort(keyLength, length)
           || Row.versionIn(header) >= mark
-          || !Row.hasCompactKey(row, header, keys.data, keys.starts[i], keyLength)) {
+          || !Row.hasShortKey(row, header, keys.data, keys.starts[i], keyLength)) {
         break;
       }
-      Words.loadShort(Row.compactValue(row, keyLength), length, values.data, at);
+      Words.load(Row.shortValue(row, keyLength), length, values.data, at);
       values.starts[shift + i] = at;
       values.lengths[shift + i] = length;
       at += length;

@@ -16,8 +16,9 @@ import java.lang.foreign.Arena;
  * header: version: 53 bits | value length plus one: 6 bits | key length: 5 bits
  * </pre>
  *
- * Most rows of aggregates are <i>compact</i>: they have a key of one or two words, and take the
- * least size, which is half a cache line. The hot loops read those by their header alone.
+ * Most rows of aggregates are <i>short</i>: a key of one to three words, and a value of one to four.
+ * The hot loops read those by their header alone. A <i>compact</i> row has the least size, which is
+ * half a cache line.
  */
 public final class Row {
   /** The address that stands for no row. */
@@ -29,8 +30,8 @@ public final class Row {
   public static final int HEADER_BYTES = Long.BYTES;
   public static final int COMPACT_BYTES = 4 * Long.BYTES;
 
-  /** The longest key or value of a compact row. */
-  public static final int MAX_COMPACT_LENGTH = 2 * Long.BYTES;
+  public static final int MAX_SHORT_KEY = 3 * Long.BYTES;
+  public static final int MAX_SHORT_VALUE = 4 * Long.BYTES;
 
   /** How much of a row is prefetched where rows are not compact. */
   public static final int USUAL_BYTES = 56;
@@ -40,7 +41,7 @@ public final class Row {
   private static final int LENGTHS = (1 << VERSION_SHIFT) - 1;
   private static final int LONG_KEY = (1 << KEY_BITS) - 1;
   private static final int LONG_VALUE = (LENGTHS >>> KEY_BITS) - 1;
-  private static final int MAX_SHORT_VALUE = LONG_VALUE & -Long.BYTES;
+  private static final int MAX_HEADER_VALUE = LONG_VALUE & -Long.BYTES;
 
   public static final long MAX_VERSION = -1L >>> VERSION_SHIFT;
 
@@ -54,7 +55,7 @@ public final class Row {
     return Native.getLong(row);
   }
 
-  /** Returns the header of a compact row. */
+  /** Returns the header of a short row. */
   public static long header(long version, int keyLength, int valueLength) {
     return version << VERSION_SHIFT | (valueLength + 1) << KEY_BITS | keyLength;
   }
@@ -63,25 +64,28 @@ public final class Row {
     return header >>> VERSION_SHIFT;
   }
 
-  /** Returns the key's length, or more than a compact row's if it has a word of its own. */
+  /** Returns the key's length, or more than a short row's if it has a word of its own. */
   public static int keyLengthIn(long header) {
     return (int) header & LONG_KEY;
   }
 
-  /** Returns the value's length, or more than a compact row's if it has a word of its own. */
+  /** Returns the value's length, or more than a short row's if it has a word of its own. */
   public static int valueLengthIn(long header) {
     return (((int) header & LENGTHS) >>> KEY_BITS) - 1;
   }
 
-  /** Returns a number that is negative unless these are the lengths of a compact row. */
-  public static int compactness(int keyLength, int valueLength) {
-    return (keyLength - 1)
-        | (valueLength - 1)
-        | (COMPACT_BYTES - HEADER_BYTES - Words.padded(keyLength) - valueLength);
+  /** Tells whether these are the lengths of a short row. */
+  public static boolean isShort(int keyLength, int valueLength) {
+    return ((keyLength - 1) | (MAX_SHORT_KEY - keyLength) | (valueLength - 1) | (MAX_SHORT_VALUE - valueLength)) >= 0;
   }
 
-  /** Returns the address of a compact row's value. */
-  public static long compactValue(long row, int keyLength) {
+  /** As {@link #bytes(int, int)}, for a short row. */
+  public static int shortBytes(int keyLength, int valueLength) {
+    return Math.max(COMPACT_BYTES, HEADER_BYTES + Words.padded(keyLength) + Words.padded(valueLength));
+  }
+
+  /** Returns the address of a short row's value. */
+  public static long shortValue(long row, int keyLength) {
     return row + HEADER_BYTES + Words.padded(keyLength);
   }
 
@@ -92,13 +96,17 @@ public final class Row {
     return row + COMPACT_BYTES - Long.BYTES;
   }
 
-  /** Tells whether a cell holds this key, whose length must be that of a compact row's. */
-  public static boolean hasCompactKey(long cell, long header, byte[] data, int at, int length) {
+  /** Tells whether a cell holds this key, whose length must be that of a short row's. */
+  public static boolean hasShortKey(long cell, long header, byte[] data, int at, int length) {
     return keyLengthIn(header) == length
         && Native.getLong(cell + HEADER_BYTES) == Words.read(data, at, length)
-        && (length <= Long.BYTES
-            || Native.getLong(cell + HEADER_BYTES + Long.BYTES)
-                == Words.read(data, at + Long.BYTES, length - Long.BYTES));
+        && (length <= Long.BYTES || (hasKeyWord(cell, 1, data, at, length)
+            && (length <= 2 * Long.BYTES || hasKeyWord(cell, 2, data, at, length))));
+  }
+
+  private static boolean hasKeyWord(long cell, int word, byte[] data, int at, int length) {
+    int done = word * Long.BYTES;
+    return Native.getLong(cell + HEADER_BYTES + done) == Words.read(data, at + done, length - done);
   }
 
   public static long version(long row) {
@@ -122,7 +130,7 @@ public final class Row {
   /** Sets the length, for which the cell must have room. That may move {@link #value}. */
   public static void setValueLength(long row, int length) {
     int field = length;
-    if (length > MAX_SHORT_VALUE) {
+    if (length > MAX_HEADER_VALUE) {
       field = LONG_VALUE;
       Native.putLong(afterKey(row), length);
     }
@@ -152,7 +160,7 @@ public final class Row {
             + Words.padded(keyLength)
             + (keyLength >= LONG_KEY ? Long.BYTES : 0)
             + Words.padded(valueLength)
-            + (valueLength > MAX_SHORT_VALUE ? Long.BYTES : 0));
+            + (valueLength > MAX_HEADER_VALUE ? Long.BYTES : 0));
   }
 
   /** Returns the bytes of key and value alone, or none for a tombstone. */
