@@ -125,8 +125,8 @@ abstract class SetAccumulator extends Accumulator {
   }
 
   /**
-   * Keeps a stored set as it is encoded, and cancels the new values that it has. Returns false, with
-   * the cursor unmoved, if the set is or becomes too large for its row.
+   * Keeps a stored set as it is encoded, and cancels the new values that it has. Returns false,
+   * with the cursor unmoved, if the set is or becomes too large for its row.
    */
   private boolean keep(StateReader in, int cursor) {
     byte[] data = in.data;
@@ -209,7 +209,8 @@ abstract class SetAccumulator extends Accumulator {
   public final void measure(StateWriter out) {
     out.needNumbers(1);
     for (int group = 0; group < out.groupCount; group++) {
-      out.needBytes(group, keptLengths[group] + Words.SLACK + values.bytes(group, 2 * Varint.MAX_BYTES));
+      out.needBytes(
+          group, keptLengths[group] + Words.SLACK + values.bytes(group, 2 * Varint.MAX_BYTES));
     }
     summaries.forEach(summary -> summary.measure(out));
   }
@@ -217,7 +218,8 @@ abstract class SetAccumulator extends Accumulator {
   @Override
   public final void write(StateWriter out) {
     for (int group = 0; group < out.groupCount; group++) {
-      out.unsigned(group, 2L * (keptCounts[group] + values.size(group)) + Long.signum(spilled[group]));
+      out.unsigned(
+          group, 2L * (keptCounts[group] + values.size(group)) + Long.signum(spilled[group]));
       out.shortRaw(group, keptData, keptStarts[group], keptLengths[group]);
       if (spilled[group] > 0) {
         out.unsigned(group, spilled[group]);

@@ -24,7 +24,8 @@ import java.util.stream.IntStream;
  * threshold. While there are enough, no later row can matter. Its output is the threshold, with
  * weight 1 to impose it, and with -1 to lift it, in the same epoch in which the count falls short.
  *
- * <p>The stored value is the number of spare rows, the count, for how many epochs too many rows have come, and the threshold if there is one.
+ * <p>The stored value is the number of spare rows, the count, for how many epochs too many rows
+ * have come, and the threshold if there is one.
  */
 public final class SharedThreshold implements Operator {
   /** Lifting has every shard read its input again, so each time the next comes much later. */

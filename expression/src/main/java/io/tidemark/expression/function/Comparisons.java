@@ -115,7 +115,10 @@ final class Comparisons {
         int leftAt = leftStarts[row];
         int rightAt = rightStarts[row];
         long difference = leftLengths[row] ^ length;
-        if (length > 0 && length <= Long.BYTES && hasWord(left, leftAt) && hasWord(right, rightAt)) {
+        if (length > 0
+            && length <= Long.BYTES
+            && hasWord(left, leftAt)
+            && hasWord(right, rightAt)) {
           long bits = (long) LONGS.get(left, leftAt) ^ (long) LONGS.get(right, rightAt);
           difference |= bits << (Long.SIZE - Byte.SIZE * length);
         } else if (difference == 0) {

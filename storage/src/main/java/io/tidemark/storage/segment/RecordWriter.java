@@ -75,8 +75,8 @@ public final class RecordWriter {
   }
 
   /**
-   * Does {@link #write} for a page's rows, as long as they are short and have versions from one
-   * up to before a mark. Returns the index of the first other row.
+   * Does {@link #write} for a page's rows, as long as they are short and have versions from one up
+   * to before a mark. Returns the index of the first other row.
    */
   public int writeShort(Page page, int from, long firstVersion, long mark) {
     int i = from;

@@ -61,7 +61,8 @@ final class Scan {
 
   /**
    * Takes a page of rows, and follows their versions back as far as the undo log leads to the
-   * epoch's. Rows that it may not see as they are come at random, so they are found without a branch.
+   * epoch's. Rows that it may not see as they are come at random, so they are found without a
+   * branch.
    */
   private void collect(Table table, int limit) {
     table.rows.collect(cursor, limit, newest);
@@ -77,7 +78,10 @@ final class Scan {
     for (int i = 0; i < size; i++) {
       long header = Row.header(newest.row(i));
       doubtful[count] = i;
-      count += (int) (((lastSeen - Row.versionIn(header)) | Row.valueLengthIn(header)) >>> (Long.SIZE - 1));
+      count +=
+          (int)
+              (((lastSeen - Row.versionIn(header)) | Row.valueLengthIn(header))
+                  >>> (Long.SIZE - 1));
     }
     doubtfulCount = count;
     System.arraycopy(doubtful, 0, walking, 0, count);
@@ -87,8 +91,9 @@ final class Scan {
   }
 
   /**
-   * Moves the rows that are still too new one version back, and returns how many it moved. A hot row
-   * has a version in every epoch, and so all rows step together, for their cache misses to overlap.
+   * Moves the rows that are still too new one version back, and returns how many it moved. A hot
+   * row has a version in every epoch, and so all rows step together, for their cache misses to
+   * overlap.
    */
   private int stepBack(int count) {
     long oldest = Math.max(epoch.mark, tables.undo.start());

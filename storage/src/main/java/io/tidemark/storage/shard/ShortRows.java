@@ -11,13 +11,14 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 
 /**
- * The loops for the commonest change, that of a short {@link Row} which keeps its cell. They do what
- * {@link Table#change} and a {@link Patch} do, for a compact row with no loop or unpredictable
+ * The loops for the commonest change, that of a short {@link Row} which keeps its cell. They do
+ * what {@link Table#change} and a {@link Patch} do, for a compact row with no loop or unpredictable
  * branch. Each stops at the first key that needs more, and returns its index.
  */
 final class ShortRows {
   /** A length, and a mask and eight bytes for each word. */
-  private static final int MAX_ENTRY_BYTES = 1 + Row.MAX_SHORT_VALUE / Long.BYTES * (1 + Long.BYTES);
+  private static final int MAX_ENTRY_BYTES =
+      1 + Row.MAX_SHORT_VALUE / Long.BYTES * (1 + Long.BYTES);
 
   private ShortRows() {}
 

@@ -1,9 +1,9 @@
 package io.tidemark.storage.table;
 
-import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.storage.format.Words;
 import io.tidemark.storage.memory.Memory;
 import io.tidemark.storage.memory.Native;
+import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.types.BytesVector;
 import java.lang.foreign.Arena;
 
@@ -16,9 +16,9 @@ import java.lang.foreign.Arena;
  * header: version: 53 bits | value length plus one: 6 bits | key length: 5 bits
  * </pre>
  *
- * Most rows of aggregates are <i>short</i>: a key of one to three words, and a value of one to four.
- * The hot loops read those by their header alone. A <i>compact</i> row has the least size, which is
- * half a cache line.
+ * Most rows of aggregates are <i>short</i>: a key of one to three words, and a value of one to
+ * four. The hot loops read those by their header alone. A <i>compact</i> row has the least size,
+ * which is half a cache line.
  */
 public final class Row {
   /** The address that stands for no row. */
@@ -76,12 +76,17 @@ public final class Row {
 
   /** Tells whether these are the lengths of a short row. */
   public static boolean isShort(int keyLength, int valueLength) {
-    return ((keyLength - 1) | (MAX_SHORT_KEY - keyLength) | (valueLength - 1) | (MAX_SHORT_VALUE - valueLength)) >= 0;
+    return ((keyLength - 1)
+            | (MAX_SHORT_KEY - keyLength)
+            | (valueLength - 1)
+            | (MAX_SHORT_VALUE - valueLength))
+        >= 0;
   }
 
   /** As {@link #bytes(int, int)}, for a short row. */
   public static int shortBytes(int keyLength, int valueLength) {
-    return Math.max(COMPACT_BYTES, HEADER_BYTES + Words.padded(keyLength) + Words.padded(valueLength));
+    return Math.max(
+        COMPACT_BYTES, HEADER_BYTES + Words.padded(keyLength) + Words.padded(valueLength));
   }
 
   /** Returns the address of a short row's value. */
@@ -100,8 +105,9 @@ public final class Row {
   public static boolean hasShortKey(long cell, long header, byte[] data, int at, int length) {
     return keyLengthIn(header) == length
         && Native.getLong(cell + HEADER_BYTES) == Words.read(data, at, length)
-        && (length <= Long.BYTES || (hasKeyWord(cell, 1, data, at, length)
-            && (length <= 2 * Long.BYTES || hasKeyWord(cell, 2, data, at, length))));
+        && (length <= Long.BYTES
+            || (hasKeyWord(cell, 1, data, at, length)
+                && (length <= 2 * Long.BYTES || hasKeyWord(cell, 2, data, at, length))));
   }
 
   private static boolean hasKeyWord(long cell, int word, byte[] data, int at, int length) {
