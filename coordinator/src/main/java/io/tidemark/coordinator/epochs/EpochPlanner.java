@@ -170,16 +170,17 @@ final class EpochPlanner {
         marks,
         reading,
         horizonMillis,
-        deletesSinceMillis(catalog.get(source), progress),
+        deletesSinceMillis((Relation.Source) catalog.get(source), progress),
         replays);
   }
 
   /** A delete matters only if the tables have its key, so none does from before the first read. */
-  static long deletesSinceMillis(Relation source, SourceProgress progress) {
+  static long deletesSinceMillis(Relation.Source source, SourceProgress progress) {
     if (!Upserts.feed(source)) {
       return SourceReader.UNLIMITED;
     }
-    boolean firstRead = progress.completeMillis() < progress.beganMillis() - LEVEL_MILLIS;
+    boolean firstRead = progress.completeMillis() < progress.beganMillis() - LEVEL_MILLIS
+ || progress.completeMillis() < source.gaps().acceptedMillis();
     return firstRead
         ? progress.beganMillis() + FIRST_READ_MILLIS
         : Math.max(progress.completeMillis(), progress.beganMillis());
