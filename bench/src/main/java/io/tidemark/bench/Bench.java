@@ -1,5 +1,6 @@
 package io.tidemark.bench;
 
+import io.tidemark.bench.replace.ReplaceCommand;
 import io.tidemark.bench.backoffice.BackofficeCommand;
 import io.tidemark.bench.dashboards.DashboardsCommand;
 import io.tidemark.bench.elastic.ElasticCommand;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Command;
       FailoverCommand.class,
       ElasticCommand.class,
       OverloadCommand.class,
+      ReplaceCommand.class,
       LargeStateCommand.class,
       QueriesCommand.class,
       BackofficeCommand.class,

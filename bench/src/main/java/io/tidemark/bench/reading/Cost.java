@@ -4,7 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.function.LongSupplier;
 
-/** Prints the calling thread's CPU time for each event of a task. */
+/** Prints the CPU time of the calling thread and the readers' own for each event of a task. */
 final class Cost {
   private static final int ROUNDS = 4;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -15,10 +15,18 @@ final class Cost {
   static void print(String label, LongSupplier task) {
     StringBuilder line = new StringBuilder("%-44s".formatted(label));
     for (int round = 0; round < ROUNDS; round++) {
-      long startNanos = THREADS.getCurrentThreadCpuTime();
+      long startNanos = cpuNanos();
       long events = task.getAsLong();
-      line.append("%6d".formatted((THREADS.getCurrentThreadCpuTime() - startNanos) / events));
+      line.append("%6d".formatted((cpuNanos() - startNanos) / events));
     }
     System.out.println(line + " ns per event");
+  }
+
+  private static long cpuNanos() {
+    return THREADS.getCurrentThreadCpuTime()
+        + Thread.getAllStackTraces().keySet().stream()
+            .filter(thread -> thread.getName().equals("kafka-fetch"))
+            .mapToLong(thread -> Math.max(0, THREADS.getThreadCpuTime(thread.threadId())))
+            .sum();
   }
 }
