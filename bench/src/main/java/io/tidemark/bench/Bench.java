@@ -1,6 +1,5 @@
 package io.tidemark.bench;
 
-import io.tidemark.bench.replace.ReplaceCommand;
 import io.tidemark.bench.backoffice.BackofficeCommand;
 import io.tidemark.bench.dashboards.DashboardsCommand;
 import io.tidemark.bench.elastic.ElasticCommand;
@@ -12,6 +11,7 @@ import io.tidemark.bench.nexmark.NexmarkCommand;
 import io.tidemark.bench.overload.OverloadCommand;
 import io.tidemark.bench.queries.QueriesCommand;
 import io.tidemark.bench.reading.SourcesCommand;
+import io.tidemark.bench.replace.ReplaceCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 

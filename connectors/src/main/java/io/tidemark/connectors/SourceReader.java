@@ -81,6 +81,11 @@ public interface SourceReader extends AutoCloseable {
     return Optional.empty();
   }
 
+  /** Returns whether the obstacle is that this node cannot reach the log, which another may. */
+  default boolean isCutOff() {
+    return false;
+  }
+
   @Override
   void close();
 

@@ -14,8 +14,8 @@ public interface SourceType {
   interface Surroundings {
     Clock clock();
 
-    /** Returns a loop of ordinary priority, whose tasks never block. */
-    Loop monitorLoop();
+    /** Returns the loop that starts threads. It has ordinary priority, and never blocks. */
+    Loop starterLoop();
 
     /** Returns the loop for calls that may block, such as looking up a host name. */
     Loop blockingLoop();

@@ -11,15 +11,17 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** The connectors that come with the engine. Safe from any thread. */
 public final class StandardConnectors implements Connectors {
   private final SourceType.Surroundings surroundings;
 
   public StandardConnectors(Platform platform) {
-    this(new LazyLoops(platform));
+    this(
+        new NodeSurroundings(
+            platform.clock(),
+            platform.newLoop("source-starter"),
+            platform.newLoop("source-lookup")));
   }
 
   StandardConnectors(SourceType.Surroundings surroundings) {
@@ -67,28 +69,9 @@ public final class StandardConnectors implements Connectors {
     return type;
   }
 
-  /** Starts each loop on first use, so that a node with no need of them has no idle threads. */
-  private static final class LazyLoops implements SourceType.Surroundings {
-    private final Platform platform;
-    private final Map<String, Loop> loops = new ConcurrentHashMap<>();
-
-    LazyLoops(Platform platform) {
-      this.platform = platform;
-    }
-
-    @Override
-    public Clock clock() {
-      return platform.clock();
-    }
-
-    @Override
-    public Loop monitorLoop() {
-      return loops.computeIfAbsent("source-monitor", platform::newLoop);
-    }
-
-    @Override
-    public Loop blockingLoop() {
-      return loops.computeIfAbsent("source-lookup", platform::newLoop);
-    }
-  }
+  /**
+   * Its loops are started at once, since a thread inherits the priority of the one that starts it.
+   */
+  private record NodeSurroundings(Clock clock, Loop starterLoop, Loop blockingLoop)
+      implements SourceType.Surroundings {}
 }

@@ -21,7 +21,7 @@ final class RealSurroundings implements SourceType.Surroundings, AutoCloseable {
   }
 
   @Override
-  public Loop monitorLoop() {
+  public Loop starterLoop() {
     return loop;
   }
 

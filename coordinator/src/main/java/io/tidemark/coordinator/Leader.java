@@ -215,6 +215,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       herald.check();
       steward.check(finishing());
       gateways.forget(steward.departures()::isGone);
+      steward.succession().prefer(watch.betterPlaced());
       supervise();
       expirePins();
       resumptions.step();

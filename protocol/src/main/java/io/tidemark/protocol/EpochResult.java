@@ -25,6 +25,7 @@ public record EpochResult(
    * @param marks those of the offsets
    * @param failure why it has stopped for good
    * @param obstacle why one of its partitions waits for now
+   * @param cutOff whether that is because this worker cannot fetch it, which another may
    */
   public record Reading(
       RelationId source,
@@ -32,5 +33,6 @@ public record EpochResult(
       SortedMap<Integer, Long> offsets,
       SortedMap<Integer, Integer> marks,
       @Nullable String failure,
-      @Nullable String obstacle) {}
+      @Nullable String obstacle,
+      boolean cutOff) {}
 }

@@ -19,13 +19,18 @@ public final class TcpProxy implements AutoCloseable {
   private long freeNanos = System.nanoTime();
 
   public TcpProxy(int targetPort) throws IOException {
+    this(targetPort, InetAddress.getLoopbackAddress(), 0);
+  }
+
+  /** Listens at an address of the caller's choice, such as 127.0.0.2. */
+  public TcpProxy(int targetPort, InetAddress host, int port) throws IOException {
     this.targetPort = targetPort;
-    listener = new ServerSocket(0, 200, InetAddress.getLoopbackAddress());
+    listener = new ServerSocket(port, 200, host);
     Thread.startVirtualThread(this::accept);
   }
 
   public String address() {
-    return "127.0.0.1:" + listener.getLocalPort();
+    return listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort();
   }
 
   /** While the link is cut, connections stay open and carry nothing. */

@@ -30,7 +30,9 @@ record Orders(Marketplace marketplace, String brokers, boolean untidy) {
         .forEach(writer -> {
           EventJson json = new EventJson(marketplace, STREAM);
           try (var producer = EventLoad.producer(brokers)) {
-            for (long at = fromMillis + writer * STEP_MILLIS; at < toMillis; at += writers * STEP_MILLIS) {
+            for (long at = fromMillis + writer * STEP_MILLIS;
+                at < toMillis;
+                at += writers * STEP_MILLIS) {
               write(producer, json, at, Math.min(toMillis, at + STEP_MILLIS));
             }
           }
@@ -86,7 +88,9 @@ record Orders(Marketplace marketplace, String brokers, boolean untidy) {
       for (long at = schedule().endOffset(STREAM, partition, fromMillis); at < end; at++) {
         byte[] value = untidy ? json.untidyAt(partition, at) : json.at(partition, at);
         long dueMillis = schedule().dueMillis(STREAM, partition, at);
-        var _ = producer.send(new ProducerRecord<>(STREAM.sqlName(), partition, dueMillis, null, value));
+        var _ =
+            producer.send(
+                new ProducerRecord<>(STREAM.sqlName(), partition, dueMillis, null, value));
       }
     }
   }

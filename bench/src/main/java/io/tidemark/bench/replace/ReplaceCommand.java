@@ -45,7 +45,8 @@ public final class ReplaceCommand implements Callable<Integer> {
       SELECT seller_id, count(*) AS events,
              sum(CASE kind WHEN 'placed' THEN quantity ELSE -quantity END) AS units,
              sum(CASE kind WHEN 'placed' THEN quantity ELSE -quantity END * unit_price) AS revenue
-      FROM orders WHERE quantity > -%d GROUP BY seller_id""";
+      FROM orders WHERE quantity > -%d GROUP BY seller_id\
+      """;
 
   @Option(
       names = "--events",

@@ -174,7 +174,7 @@ final class Fetcher {
   private void noteTrouble(@Nullable String problem) {
     synchronized (partitions) {
       if (problem != null) {
-        partitions.all().forEach(partition -> partitions.trouble(partition, problem));
+        partitions.all().forEach(partition -> partitions.unanswered(partition, problem));
       }
     }
   }
@@ -205,7 +205,7 @@ final class Fetcher {
       Line line = lines.computeIfAbsent(leader, _ -> new Line(clock.nanos()));
       String trouble = link.brokers().lastingTrouble(leader);
       if (trouble != null) {
-        led.forEach(partition -> partitions.trouble(partition, trouble));
+        led.forEach(partition -> partitions.unanswered(partition, trouble));
         link.refresh();
       }
       if (line.inFlight) {
@@ -373,7 +373,10 @@ final class Fetcher {
       }
     } else {
       String trouble = link.brokers().trouble(fetch.leader());
-      fetch.partitions().values().forEach(asked -> partitions.trouble(asked.partition(), trouble));
+      fetch
+          .partitions()
+          .values()
+          .forEach(asked -> partitions.unanswered(asked.partition(), trouble));
       line.mostBytes = LEAST_FETCH_BYTES;
       retryLater(line);
     }

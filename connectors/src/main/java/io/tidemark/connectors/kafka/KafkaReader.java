@@ -152,6 +152,11 @@ final class KafkaReader implements SourceReader {
   }
 
   @Override
+  public boolean isCutOff() {
+    return partitions.isCutOff();
+  }
+
+  @Override
   public void close() {
     partitions.clear();
     thread.stop();

@@ -22,7 +22,7 @@ final class LinkThread {
   void start(String name, SourceType.Surroundings surroundings, Runnable step) {
     // A thread inherits its starter's priority, and a lane's is low.
     surroundings
-        .monitorLoop()
+        .starterLoop()
         .execute(() -> Thread.ofPlatform().name(name).daemon().start(() -> run(step)));
   }
 

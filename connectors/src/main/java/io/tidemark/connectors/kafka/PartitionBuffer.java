@@ -52,6 +52,9 @@ final class PartitionBuffer {
 
   long troubleNanos;
 
+  /** Whether that trouble is the lack of an answer, and not an answer that refuses. */
+  boolean unanswered;
+
   private final Object lock;
   private final ReadBudget budget;
   private final Deque<Held> batches = new ArrayDeque<>();

@@ -237,6 +237,18 @@ final class Partitions {
   synchronized void trouble(PartitionBuffer partition, String reason) {
     partition.troubleNanos = partition.trouble == null ? clock.nanos() : partition.troubleNanos;
     partition.trouble = reason;
+    partition.unanswered = false;
+  }
+
+  /** Notes that a partition's broker gives no answer that this node can take. */
+  synchronized void unanswered(PartitionBuffer partition, String reason) {
+    trouble(partition, reason);
+    partition.unanswered = true;
+  }
+
+  synchronized boolean isCutOff() {
+    return all().stream()
+        .anyMatch(partition -> partition.unanswered && isInLastingTrouble(partition));
   }
 
   synchronized Backlog backlog() {
@@ -265,8 +277,10 @@ final class Partitions {
     if (partition.stuck) {
       return decoderObstacle;
     }
-    return partition.trouble != null && clock.nanos() - partition.troubleNanos >= PATIENCE_NANOS
-        ? partition.trouble
-        : null;
+    return isInLastingTrouble(partition) ? partition.trouble : null;
+  }
+
+  private boolean isInLastingTrouble(PartitionBuffer partition) {
+    return partition.trouble != null && clock.nanos() - partition.troubleNanos >= PATIENCE_NANOS;
   }
 }

@@ -138,9 +138,8 @@ final class TopicLink implements AutoCloseable {
 
   private void ask() {
     Node contact = contacts.get(contactIndex % contacts.size());
-    if (brokers.failed(contact)) {
-      problem = brokers.trouble(contact);
-    }
+    String trouble = brokers.lastingTrouble(contact);
+    problem = trouble == null ? problem : trouble;
     if (brokers.ready(contact)) {
       asking = true;
       refreshWanted = false;

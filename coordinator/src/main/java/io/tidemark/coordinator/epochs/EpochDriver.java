@@ -50,6 +50,7 @@ public final class EpochDriver {
   private static final int MAX_IN_FLIGHT = 3;
 
   private final Clock clock;
+  private final NodeId self;
   private final Broadcast broadcast;
   private final RollCall sealing = new RollCall();
   private final RollCall storing = new RollCall();
@@ -134,6 +135,7 @@ public final class EpochDriver {
       Readers readers,
       Commits commits) {
     this.clock = platform.clock();
+    self = platform.network().self();
     this.broadcast = broadcast;
     cadence = new Cadence(clock);
     assignment = Assignment.of(state.placement());
@@ -430,6 +432,7 @@ public final class EpochDriver {
     if (epochs.stream().skip(1).findFirst().orElseThrow().opener.resting()) {
       next = next.beforeRest();
     }
+    handOn(CutOffs.in(epoch.assignment.members(), epoch.results, proposed, watch));
     commits.commit(proposed.stamp(), next);
     proposed = next;
     pacing.trailing(next.lagMillis(), tempo(), clock.nanos());
@@ -445,6 +448,13 @@ public final class EpochDriver {
     watch.noteObstacles(summary.readings());
     builds.review(epoch.planned.catalog(), next);
     return true;
+  }
+
+  private void handOn(CutOffs cutOffs) {
+    cutOffs
+        .members()
+        .forEach((source, nodes) -> nodes.forEach(node -> readers.avoid(source, node)));
+    watch.noteAccess(cutOffs.include(self), cutOffs.reaching());
   }
 
   private @Nullable EpochResult result(Placement.Member member, Epoch epoch) {

@@ -179,8 +179,9 @@ final class EpochPlanner {
     if (!Upserts.feed(source)) {
       return SourceReader.UNLIMITED;
     }
-    boolean firstRead = progress.completeMillis() < progress.beganMillis() - LEVEL_MILLIS
- || progress.completeMillis() < source.gaps().acceptedMillis();
+    boolean firstRead =
+        progress.completeMillis() < progress.beganMillis() - LEVEL_MILLIS
+            || progress.completeMillis() < source.gaps().acceptedMillis();
     return firstRead
         ? progress.beganMillis() + FIRST_READ_MILLIS
         : Math.max(progress.completeMillis(), progress.beganMillis());

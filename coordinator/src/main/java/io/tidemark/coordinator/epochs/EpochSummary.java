@@ -78,7 +78,7 @@ final class EpochSummary {
         planned.plan().stamp(),
         timeMicros,
         wallMillis,
-        lagMillis(sources, wallMillis),
+        lagMillis(sources, watch, wallMillis),
         planned.catalog().version(),
         sources,
         builds,
@@ -96,13 +96,15 @@ final class EpochSummary {
   }
 
   /** No CPU time would help a source that stands still, so only those that have advanced count. */
-  private long lagMillis(SortedMap<RelationId, SourceProgress> sources, long wallMillis) {
+  private long lagMillis(
+      SortedMap<RelationId, SourceProgress> sources, SourceWatch watch, long wallMillis) {
     long lag = 0;
     for (Map.Entry<RelationId, SourceProgress> source : sources.entrySet()) {
       SourceProgress now = source.getValue();
       SourceProgress before = previous.sources().get(source.getKey());
       if (before != null
           && !Arrays.equals(before.offsets(), now.offsets())
+          && !watch.isUnreachable(source.getKey())
           && Builds.hasPublishedReader(planned.catalog(), source.getKey())) {
         lag = Math.max(lag, wallMillis - Math.max(now.beganMillis(), now.completeMillis()));
       }

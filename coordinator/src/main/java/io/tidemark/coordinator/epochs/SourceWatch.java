@@ -9,6 +9,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.runtime.Clock;
+import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +25,9 @@ public final class SourceWatch implements AutoCloseable {
   /** How long a source may take to answer at first before it counts as unreachable. */
   private static final Duration FIRST_ANSWER = Duration.ofSeconds(3);
 
+  /** A monitor's finding outlives the log by more than a reader takes to give up. */
+  private static final long RECENT_MILLIS = 1000;
+
   private final Clock clock;
   private final Connectors connectors;
   private final SortedMap<RelationId, Watched> watched = new TreeMap<>();
@@ -33,6 +37,11 @@ public final class SourceWatch implements AutoCloseable {
   private final SortedMap<RelationId, Long> obstructedNanos = new TreeMap<>();
 
   private final SortedMap<RelationId, TrialRead> trials = new TreeMap<>();
+
+  private List<NodeId> betterPlaced = List.of();
+
+  /** Whether neither this node's worker nor any of its monitors reaches a source. */
+  private boolean blind;
 
   private record Watched(
       Map<String, String> options, SourceMonitor monitor, long sinceNanos, LogEnds ends) {}
@@ -107,6 +116,28 @@ public final class SourceWatch implements AutoCloseable {
     });
     obstructedNanos.keySet().retainAll(obstacles.keySet());
     obstacles.keySet().forEach(source -> obstructedNanos.putIfAbsent(source, clock.nanos()));
+  }
+
+  /** Returns whether the source's log has not answered within the last second. */
+  boolean isSilent(RelationId source) {
+    SourceMonitor.Found found = found(source);
+    return found == null || clock.wallMillis() - found.askedMillis() > RECENT_MILLIS;
+  }
+
+  /** Notes whether this node's own worker was cut off in an epoch, and which workers read. */
+  void noteAccess(boolean ownCutOff, List<NodeId> reaching) {
+    blind = (blind || ownCutOff) && watched.keySet().stream().allMatch(this::isSilent);
+    if (!blind || !reaching.isEmpty()) {
+      betterPlaced = blind ? reaching : List.of();
+    }
+  }
+
+  /**
+   * Returns the nodes that should rather lead, because this one reaches no source and they do. Only
+   * the leader's monitors can prove the tables fresh.
+   */
+  public List<NodeId> betterPlaced() {
+    return betterPlaced;
   }
 
   /** Returns why one of the source's readers waits, if one does. */

@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Passes the log on: to the coordinators that an operator has named, or to another leader because
- * this one is stopping. The leader first lets its epochs commit, so that nothing rolls back.
+ * this one is stopping or cannot reach the sources. The leader first lets its epochs commit, so
+ * that nothing rolls back.
  */
 public final class Succession {
   private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
@@ -38,6 +39,7 @@ public final class Succession {
   private long attemptNanos;
   private long invitedNanos;
   private int attempts;
+  private List<NodeId> preferred = List.of();
 
   public Succession(Platform platform, ReplicatedLog log, ClusterState state, Register register) {
     this.clock = platform.clock();
@@ -57,6 +59,11 @@ public final class Succession {
         network.send(node, Channel.COORDINATOR, new ToCoordinator.StandBy(log.era().number()));
       }
     }
+  }
+
+  /** Names the nodes that should rather lead than this one, if they are coordinators. */
+  public void prefer(List<NodeId> nodes) {
+    preferred = nodes;
   }
 
   /** Returns whether successors are ready. */
@@ -87,11 +94,14 @@ public final class Succession {
     return true;
   }
 
-  /** Returns the coordinators that could lead instead of this one, if it is stopping. */
+  /** Returns the coordinators that could lead instead of this one, if it should not go on. */
   List<NodeId> heirs() {
-    return register.isStopping(network.self())
-        ? register.voters().stream().filter(node -> register.seat(node).isPresent()).toList()
-        : List.of();
+    boolean stopping = register.isStopping(network.self());
+    return register.voters().stream()
+        .filter(node ->
+            (stopping || (preferred.contains(node) && !node.equals(network.self())))
+                && register.seat(node).isPresent())
+        .toList();
   }
 
   /** Returns the next era's seats, or none unless all its voters are ready. */

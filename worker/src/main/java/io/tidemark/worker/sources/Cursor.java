@@ -144,6 +144,10 @@ final class Cursor implements AutoCloseable {
     return reader == null ? null : reader.obstacle().orElse(null);
   }
 
+  synchronized boolean isCutOff() {
+    return reader != null && reader.isCutOff();
+  }
+
   /** Lets go of the reader and keeps the positions. The next poll opens another. */
   @Override
   public synchronized void close() {

@@ -218,7 +218,13 @@ final class SourceIntake implements AutoCloseable {
 
   private EpochResult.Reading reading(@Nullable RelationId view, Cursor cursor) {
     return new EpochResult.Reading(
-        source.id(), view, cursor.positions(), cursor.marks(), cursor.failure(), cursor.obstacle());
+        source.id(),
+        view,
+        cursor.positions(),
+        cursor.marks(),
+        cursor.failure(),
+        cursor.obstacle(),
+        cursor.isCutOff());
   }
 
   private boolean isHeldForMeeting() {
