@@ -55,6 +55,8 @@ A build yields for as long as live events gain ground, unless they trail by a mi
 `time_left` extrapolates the last 10 s. At 5, 10, 15 and 20 s into the undisturbed build on one machine it said
 135, 47, 15 and 4.5 s, when 23, 18, 13 and 8 s were left: the build was slow at first and then sped up.
 
+A history with [one hot partition](sharing-readers.md#measurements) is read by all lanes of that partition's worker.
+
 ## Dependents
 
 The gateway binds each dependent again from its text, since a plan cannot follow a change of type.

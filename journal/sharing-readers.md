@@ -54,3 +54,29 @@ next fetch always took the connection first, and a reader stayed with a deposed 
 
 A request times out only when no byte has come for 5 s, and fetches are sized to take a quarter of a second. Before, 8 MiB had to come within
 5 s, so a link of 24 Mbit/s, shared by three nodes, never delivered anything.
+
+## A worker that cannot reach Kafka
+
+A reading says whether its worker gets no answer for a partition. The leader then takes that source's partitions from the worker, if another
+member reads new events, the monitor has just had an answer, or some member has not tried yet. When all fail, Kafka is down, and moving would only deal the
+partitions unevenly. A refusal, such as a missing right, moves nothing, or the error would vanish for a second with each move.
+
+The monitor runs on the leading coordinator. If that node is the one cut off, events flow but nothing proves the tables fresh. So it gives up the lead
+when it reaches no source at all. With only one of two Kafka clusters out of reach it stays, since two leaders could pass the lead back and forth for ever.
+A coordinator without a worker does not notice.
+
+## Measurements
+
+`bin/tidemark bench replace` builds one aggregate over a history of orders, half of them in one of 64 partitions, and replaces it while 450,000
+more arrive each second. There are no queries and no other views. One quiet machine of 32 cores (AMD EPYC), Kafka in memory, epochs of 200 ms, one run each:
+
+| nodes, cores | JSON | first build | replacement | worst lag in it | result |
+| --- | --- | --- | --- | --- | --- |
+| 3, 6 | tidy | 231 million at 4.4 million/s | 255 million at 6.1 million/s | 0.51 s | not checked: my time limit ended the run first |
+| 6, 12 | untidy | 228 million at 3.4 million/s | cut off by that limit | | not checked |
+| 6, 12 | untidy | 58 million at 2.6 million/s | 68 million at 3.3 million/s | 0.46 s | right |
+| 6, 12, d2c1bdf | untidy | 59 million at 0.8 million/s | cut off by that limit | | not checked |
+
+The new rows include all other changes since d2c1bdf, such as cheaper aggregation and partitions that are dealt by their cost. On six nodes only 6.5 to 7.8 of
+the 12 cores worked, since the hot partition's worker has two. Splitting a partition between workers would lift that, but offsets would have to
+commit as ranges, and the goal of a million a second does not need it.

@@ -38,16 +38,6 @@ public final class ReplaceCommand implements Callable<Integer> {
   private static final Duration BETWEEN_POLLS = Duration.ofMillis(50);
   private static final long FRESH_MILLIS = 1000;
 
-  /** Its filter passes every order, and makes each version another query. */
-  private static final String VIEW =
-      """
-      CREATE OR REPLACE MATERIALIZED VIEW seller_revenue AS
-      SELECT seller_id, count(*) AS events,
-             sum(CASE kind WHEN 'placed' THEN quantity ELSE -quantity END) AS units,
-             sum(CASE kind WHEN 'placed' THEN quantity ELSE -quantity END * unit_price) AS revenue
-      FROM orders WHERE quantity > -%d GROUP BY seller_id\
-      """;
-
   @Option(
       names = "--events",
       converter = Positive.class,
@@ -119,7 +109,7 @@ public final class ReplaceCommand implements Callable<Integer> {
     long startMillis = System.currentTimeMillis();
     long history = orders.countDueBy(startMillis);
     double cpuSeconds = testbed.engineUsage().cpuSeconds();
-    Scripts.value(admin, VIEW.formatted(version));
+    Scripts.value(admin, view(version));
     double seconds = (System.currentTimeMillis() - startMillis) / 1e3;
     return String.format(
         Locale.ROOT,
@@ -128,6 +118,18 @@ public final class ReplaceCommand implements Callable<Integer> {
         seconds,
         history / seconds / 1e6,
         (testbed.engineUsage().cpuSeconds() - cpuSeconds) / seconds);
+  }
+
+  /** Its filter passes every order, and makes each version another query. */
+  private static String view(int version) {
+    return """
+    CREATE OR REPLACE MATERIALIZED VIEW seller_revenue AS
+    SELECT seller_id, count(*) AS events,
+           sum(CASE kind WHEN 'placed' THEN quantity ELSE -quantity END) AS units,
+           sum(CASE kind WHEN 'placed' THEN quantity ELSE -quantity END * unit_price) AS revenue
+    FROM orders WHERE quantity > -%d GROUP BY seller_id\
+    """
+        .formatted(version);
   }
 
   /** Returns for how long the oldest order that the tables lack has been due. */

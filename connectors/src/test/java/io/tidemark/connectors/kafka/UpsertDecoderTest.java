@@ -43,7 +43,7 @@ class UpsertDecoderTest {
     RecordCursor record = new RecordCursor();
     byte[] both =
         (Objects.toString(key, "") + Objects.toString(value, "")).getBytes(StandardCharsets.UTF_8);
-    System.arraycopy(both, 0, record.bytes, 0, both.length);
+    record.bytes = both;
     record.keyLength = key == null ? -1 : key.getBytes(StandardCharsets.UTF_8).length;
     record.valueStart = Math.max(0, record.keyLength);
     record.valueLength = value == null ? -1 : both.length - record.valueStart;
