@@ -135,10 +135,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     } else {
       welcomed = true;
       context.pipeline().remove(LengthFieldBasedFrameDecoder.class);
-      // Bulk messages come in bursts, which the loop sends with fewer system calls.
       if (!ended
           && tls == null
-          && Traffic.of(hello.channel()) != Traffic.BULK
           && context.channel() instanceof UnixChannel socket) {
         shortcut.open(socket.fd());
       }

@@ -38,15 +38,15 @@ final class Epoch {
   /** That stage, unless it is the one that reads sources. */
   @Nullable StageRun run;
 
-  /** How many lanes have yet to finish that stage. */
-  int lanesBusy;
+  /** What is left of that stage: lanes in stage 0, and shards in the others. */
+  int partsLeft;
 
   Epoch(EpochPlan plan, Program program, Duties duties, Exchange exchange, int lanes) {
     this.plan = plan;
     this.program = program;
     this.duties = duties;
     this.exchange = exchange;
-    this.lanesBusy = lanes;
+    this.partsLeft = lanes;
   }
 
   Stamp stamp() {

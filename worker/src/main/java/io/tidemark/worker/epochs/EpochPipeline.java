@@ -172,7 +172,7 @@ public final class EpochPipeline {
   }
 
   private static ToCoordinator.Wait awaited(Epoch epoch, List<NodeId> awaitedLeaders) {
-    if (epoch.lanesBusy > 0) {
+    if (epoch.partsLeft > 0) {
       return ToCoordinator.Wait.NONE;
     }
     return epoch.exchange.isComplete(epoch.stage)
@@ -270,7 +270,7 @@ public final class EpochPipeline {
   public void advance() {
     Epoch epoch = epochs.peekFirst();
     if (epoch == null
-        || epoch.lanesBusy > 0
+        || epoch.partsLeft > 0
         || !epoch.exchange.isComplete(epoch.stage)
         || (epoch.stage == 0 && !hasInherited(epoch))) {
       return;
@@ -288,7 +288,8 @@ public final class EpochPipeline {
             epoch.stage == 1 ? writesFor(epoch) : null);
     epoch.run = run;
 
-    epoch.lanesBusy = pumps.size();
+    // The stage ends with its last shard, and waits for no lane that has been busy elsewhere.
+    epoch.partsLeft = Math.max(1, run.shardCount());
     Tenure tenure = context.tenure();
     for (int i = 0; i < pumps.size(); i++) {
       int lane = i;
@@ -296,10 +297,13 @@ public final class EpochPipeline {
           context.lanes().get(lane).loop(),
           tenure.contained(() -> {
             StageRun.LaneResult made = run.work(lane, replicas);
+ if (made == null) {
+ return;
+ }
             tenure.onControlLoop(() -> {
               epoch.changedRows |= !made.deltas().stream().allMatch(Delta::isEmpty);
               replicas.sealed(made.deltas());
-              finishLane(epoch, made.output());
+              finishLane(epoch, Math.max(1, made.shards()), made.output());
             });
           }));
     }
@@ -316,10 +320,11 @@ public final class EpochPipeline {
     epoch.errors.addAll(output.errors());
   }
 
-  /** Takes the last of a lane's output for a stage, and ends the stage with the last lane. */
-  private void finishLane(Epoch epoch, Dataflow.Output output) {
+  /** Takes the last of a lane's output for a stage, and ends the stage with its last part. */
+  private void finishLane(Epoch epoch, int parts, Dataflow.Output output) {
     collect(epoch, output);
-    if (--epoch.lanesBusy > 0) {
+    epoch.partsLeft -= parts;
+    if (epoch.partsLeft > 0) {
       return;
     }
     if (epoch.stage < epoch.program.plan().lastStage()) {
@@ -346,7 +351,7 @@ public final class EpochPipeline {
           .filter(reading -> !reading.offsets().isEmpty() || reading.failure() != null)
           .forEach(epoch.readings::add);
       epoch.mostEvents = Math.max(epoch.mostEvents, events);
-      finishLane(epoch, output);
+      finishLane(epoch, 1, output);
     }
   }
 }

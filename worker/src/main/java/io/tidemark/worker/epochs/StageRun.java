@@ -31,7 +31,7 @@ final class StageRun {
   private final ConcurrentNavigableMap<Integer, Dataflow> running = new ConcurrentSkipListMap<>();
 
   /** What one lane made. */
-  record LaneResult(Dataflow.Output output, List<Delta> deltas) {}
+  record LaneResult(int shards, Dataflow.Output output, List<Delta> deltas) {}
 
   StageRun(
       WorkerContext context,
@@ -59,11 +59,20 @@ final class StageRun {
             "stage " + stage, shards[oldest.getKey()], oldest.getValue().operatorAtWork());
   }
 
-  /** Works on a lane until no shard is left. */
-  LaneResult work(int lane, EpochPipeline.Replicas replicas) {
+  int shardCount() {
+    return shards.length;
+  }
+
+  /** Works on a lane until no shard is left. Returns null if other lanes have taken them all. */
+  @Nullable LaneResult work(int lane, EpochPipeline.Replicas replicas) {
+    int first = next.getAndIncrement();
+    if (first > 0 && first >= shards.length) {
+      return null;
+    }
+    int done = 0;
     Dataflow dataflow = epoch.program.forStages(lane);
     List<Delta> deltas = new ArrayList<>();
-    for (int i = next.getAndIncrement();
+    for (int i = first;
         i < shards.length && !context.tenure().hasEnded();
         i = next.getAndIncrement()) {
       // An earlier epoch's commit must not wait for the whole of this stage.
@@ -87,7 +96,8 @@ final class StageRun {
         deltas.add(shard.seal(epoch.stamp()));
       }
       running.remove(i);
+      done++;
     }
-    return new LaneResult(dataflow.flush(), deltas);
+    return new LaneResult(done, dataflow.flush(), deltas);
   }
 }
