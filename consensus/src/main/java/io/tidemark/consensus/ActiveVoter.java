@@ -138,6 +138,11 @@ final class ActiveVoter implements RaftEngine.Listener {
   }
 
   @Override
+  public boolean isResting() {
+    return machine.isResting();
+  }
+
+  @Override
   public void notLeading() {
     waiting.clear();
     admissionsUnderWay.clear();

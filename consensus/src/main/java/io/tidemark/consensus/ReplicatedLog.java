@@ -22,6 +22,11 @@ public interface ReplicatedLog {
 
     byte[] snapshot();
 
+    /** Returns whether records are rare just now, so that voters may check on each other less. */
+    default boolean isResting() {
+      return false;
+    }
+
     /** Replaces the whole state. */
     void restore(byte[] snapshot);
 

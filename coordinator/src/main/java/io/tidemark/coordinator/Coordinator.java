@@ -41,11 +41,11 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
   private static final Duration TICK = Duration.ofMillis(5);
-  private static final Duration IDLE_TICK = Duration.ofMillis(100);
+  private static final Duration IDLE_TICK = Duration.ofMillis(150);
   private static final Duration HEARTBEAT = Duration.ofMillis(200);
 
   /** A longer gap between ticks means that this process stood still. */
-  private static final long STANDSTILL_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long STANDSTILL_NANOS = Duration.ofMillis(300).toNanos();
 
   private final Platform platform;
   private final Network network;
@@ -312,6 +312,11 @@ public final class Coordinator {
       }
       Announcement announcement = Announcement.of(state);
       gateways.heard().forEach(gateway -> update(gateway, announcement));
+    }
+
+    @Override
+    public boolean isResting() {
+      return state.history().latest().precedesRest();
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.tidemark.consensus.wire.Voters;
 import io.tidemark.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -16,12 +17,22 @@ import java.util.random.RandomGenerator;
  * replaces.
  */
 final class LoopExecutor implements RaftNodeExecutor {
+  /** Two heartbeats in a row can be lost at this pace before a follower stands for election. */
+  private static final Duration RESTING_HEARTBEAT = Duration.ofMillis(125);
+
+  private final BooleanSupplier resting;
   private final Loop loop;
   private final Voters voters;
   private final RandomGenerator random;
   private final Runnable onCandidacy;
 
-  LoopExecutor(Loop loop, Voters voters, RandomGenerator random, Runnable onCandidacy) {
+  LoopExecutor(
+      Loop loop,
+      Voters voters,
+      RandomGenerator random,
+      Runnable onCandidacy,
+      BooleanSupplier resting) {
+    this.resting = resting;
     this.loop = loop;
     this.voters = voters;
     this.random = random;
@@ -46,6 +57,8 @@ final class LoopExecutor implements RaftNodeExecutor {
     long nanos = unit.toNanos(delay) / FastTime.SPEED;
     switch (task) {
       case LeaderElectionTimeoutTask _ -> onCandidacy.run();
+      case HeartbeatTask _ when resting.getAsBoolean() ->
+          loop.schedule(RESTING_HEARTBEAT.minusNanos(random.nextLong(nanos / 4)), withinEra(task));
       // Voters that started together would otherwise stand for election at the same moment.
       case PreVoteTimeoutTask _, HeartbeatTask _ ->
           loop.schedule(

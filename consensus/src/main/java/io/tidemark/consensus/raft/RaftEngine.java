@@ -38,6 +38,8 @@ public final class RaftEngine {
 
     /** Says that this voter does not lead, whether or not it did. */
     void notLeading();
+
+    boolean isResting();
   }
 
   /** How many uncommitted entries the user may have in the log. */
@@ -83,7 +85,13 @@ public final class RaftEngine {
                 .setRestoredState(models.restoredState(store.term(), store.log().history()))
                 .setConfig(config(entriesPerSnapshot))
                 .setClock(new FastTime(platform.clock(), backoff, this::leaderSeemsDead))
-                .setExecutor(new LoopExecutor(loop, voters, random, this::limitCandidacy))
+                .setExecutor(
+                    new LoopExecutor(
+                        loop,
+                        voters,
+                        random,
+                        this::limitCandidacy,
+                        () -> lastLeader != null && listener.isResting()))
                 .setRandom(new Random(random.nextLong()))
                 .setTransport(gate)
                 .setStore(new StoreAdapter(store))

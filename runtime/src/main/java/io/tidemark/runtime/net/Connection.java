@@ -135,9 +135,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     } else {
       welcomed = true;
       context.pipeline().remove(LengthFieldBasedFrameDecoder.class);
-      if (!ended
-          && tls == null
-          && context.channel() instanceof UnixChannel socket) {
+      if (!ended && tls == null && context.channel() instanceof UnixChannel socket) {
         shortcut.open(socket.fd());
       }
       flush();

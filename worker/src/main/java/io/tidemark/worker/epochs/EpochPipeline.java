@@ -297,9 +297,9 @@ public final class EpochPipeline {
           context.lanes().get(lane).loop(),
           tenure.contained(() -> {
             StageRun.LaneResult made = run.work(lane, replicas);
- if (made == null) {
- return;
- }
+            if (made == null) {
+              return;
+            }
             tenure.onControlLoop(() -> {
               epoch.changedRows |= !made.deltas().stream().allMatch(Delta::isEmpty);
               replicas.sealed(made.deltas());

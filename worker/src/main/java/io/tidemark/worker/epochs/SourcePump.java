@@ -26,6 +26,9 @@ final class SourcePump {
   /** How long it takes to get and read the answer to an epoch's last fetch. */
   private static final Duration LAST_FETCH = Duration.ofMillis(10);
 
+  /** How often one lane looks at readers that cannot wake it, while the cluster rests. */
+  private static final Duration RESTING_POLL = Duration.ofMillis(60);
+
   private static final long FLUSH_BYTES = 4 << 20;
 
   /**
@@ -166,9 +169,14 @@ final class SourcePump {
     }
     if (read >= (polled ? BUSY_EVENTS : 1)) {
       wake();
-    } else if (polled && !timerSet) {
+    } else if (polled && !timerSet && (index == 0 || !epoch.resting)) {
       timerSet = true;
-      context.tenure().runLater(lane.loop(), epoch.duties.tempo().idle(), this::onTimer);
+      context
+          .tenure()
+          .runLater(
+              lane.loop(),
+              epoch.resting ? RESTING_POLL : epoch.duties.tempo().idle(),
+              this::onTimer);
     }
   }
 

@@ -29,6 +29,7 @@ public final class StatusReports {
   private static final int ROWS_PER_STORAGE_PAUSE = 50;
 
   private static final int MOST_STORAGE_PAUSES = 30;
+  private static final int LOG_BYTES_NOTICED = 64 << 10;
 
   private final Clock clock;
   private final Loop control;
@@ -39,6 +40,8 @@ public final class StatusReports {
   private final Ticker beats;
   private Duration heartbeat = WAITING;
   private Duration storagePause = Duration.ofSeconds(2);
+  private List<Long> storageTotals = List.of();
+  private ToCoordinator.@Nullable StorageStatus storage;
   private long sequence;
   private long sentNanos;
 
@@ -127,7 +130,7 @@ public final class StatusReports {
   private void reportStorage(Loop aside, Supplier<@Nullable Store> store) {
     aside.execute(() -> {
       Store open = store.get();
-      ToCoordinator.StorageStatus report = open == null ? null : storageOf(open);
+      ToCoordinator.StorageStatus report = open == null ? null : storageIfChanged(open);
       control.execute(() -> {
         int rows = report == null ? 0 : report.bytes().size();
         if (report != null) {
@@ -139,6 +142,23 @@ public final class StatusReports {
             () -> reportStorage(aside, store));
       });
     });
+  }
+
+  /** Repeats the last report while the store's totals stand still. It belongs to the loop aside. */
+  private ToCoordinator.StorageStatus storageIfChanged(Store store) {
+    Usage usage = store.usage();
+    List<Long> totals =
+        List.of(
+            usage.memoryBytes(),
+            usage.liveBytes(),
+            usage.pinnedBytes(),
+            usage.segmentBytes(),
+            usage.logBytes() / LOG_BYTES_NOTICED);
+    if (storage == null || !totals.equals(storageTotals)) {
+      storageTotals = totals;
+      storage = storageOf(store);
+    }
+    return storage;
   }
 
   private static ToCoordinator.StorageStatus storageOf(Store store) {
