@@ -1,5 +1,8 @@
 # Moving work off a slow or hot worker
 
+This page records the four rules that moved work while every move was a new generation. [One rule and moves at a barrier](moving-work.md)
+have replaced them all, and the figures here are what they were worth.
+
 ## The problem
 
 An epoch ends when its slowest worker does. Each worker has a weight, which sets its share of the

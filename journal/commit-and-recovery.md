@@ -14,7 +14,7 @@ The alternatives below were reasoned through, not built. The measurements of the
 | --- | --- | --- |
 | Who collects acknowledgements? | Every worker tells the coordinators what its disk holds, in its heartbeat. Each heartbeat says everything, so none needs repeating. | Replicas acknowledge to the shard's leader, which reports: one more hop, and the coordinator cannot see who is late. |
 | Who may be promoted? | A copy whose reported head covers the last commit, judged by the list of where each generation was cut off. | Any member of the logged in-sync set: that believes an old disk. |
-| How does a lead move? | By a new generation, as after a failure, but [once the open epoch has committed](placement.md). | A change of leaders within a generation: a second protocol to get right. |
+| How does a lead move? | [At a barrier](moving-work.md), within the generation. | By a new generation, which we did first: every move paused all commits. |
 | What does a new coordinator do? | It starts a generation. | Going on with the old one: two leaders could then send different plans for one epoch. |
 | How does a copy catch up? | It pulls, and keeps the deltas that arrive meanwhile. The coordinator only sees its head move. | A transfer that the coordinator directs: more state in the log. |
 | What if a message is lost? | The barrier counts the messages before it, so the epoch stalls and is rolled back. | Retransmission: buffers, and a second way to fail. |

@@ -32,10 +32,10 @@ while others led 5. A lead now also passes along the shortest chain of workers, 
 | Option | Cost |
 | --- | --- |
 | A new generation at once, as after a failure | The epochs in flight are done twice, and every reader seeks back |
-| **Close one last epoch, open one that reads nothing, and start the generation once the last has committed** | Sources rest while that epoch commits. Only partitions that change hands seek |
-| Change leaders within a generation | No rest, but two routings in the exchange at once. Not built |
+| Close one last epoch, open one that reads nothing, and start the generation once the last has committed | Sources rest while that epoch commits. Only partitions that change hands seek |
+| **Change leaders within a generation** | No rest, but two routings in the exchange at once. [Built later](moving-work.md) |
 
-The second took about 30 lines, and adds nothing to the commit protocol: it is a recovery that finds
+The second came first, and is still how the lead of the coordinators passes on. It took about 30 lines, and adds nothing to the commit protocol: it is a recovery that finds
 nothing to undo. In 6 restarts of a local node by SIGTERM, new events reached the tables after 0.31 to
 0.58 s, where 0.2 to 0.3 s is normal.
 

@@ -27,6 +27,9 @@ public final class Stalls {
   private long quietSinceNanos;
   private long rolledBackNanos;
 
+  /** How many checks since the last commit have found a node deaf. */
+  private int deafChecks;
+
   /** How many rollbacks have lately followed each other. Each doubles the patience. */
   private int rollbacks;
 
@@ -47,6 +50,14 @@ public final class Stalls {
       int nodes,
       SortedMap<NodeId, Wait> stragglers,
       List<NodeId> deaf) {
+    /** Drops the word of nodes whose reports are late. Their silence is judged elsewhere. */
+    public Holdup believing(Predicate<NodeId> isPrompt) {
+      SortedMap<NodeId, Wait> believed = new TreeMap<>(stragglers);
+      believed.replaceAll((node, wait) -> isPrompt.test(node) ? wait : Wait.NONE);
+      return new Holdup(
+          overdueNanos, sealedNanos, nodes, believed, deaf.stream().filter(isPrompt).toList());
+    }
+
     boolean isMinority(Collection<NodeId> some) {
       return !some.isEmpty() && 2 * some.size() <= nodes;
     }
@@ -67,6 +78,7 @@ public final class Stalls {
 
   /** Learns from an epoch that has committed this long after its barrier. */
   public void committed(long tookNanos, Tempo tempo) {
+    deafChecks = 0;
     // One long wait, as for a second copy, says little about the epochs to come.
     long counted = Math.min(tookNanos, 2 * tempo.silence().toNanos());
     usualNanos += (counted - usualNanos) / Limits.OUTLIER;
@@ -99,8 +111,10 @@ public final class Stalls {
     if (late.isEmpty() || !atWork.isEmpty()) {
       quietSinceNanos = clock.nanos();
     }
-    // It has been sent the message several times by then, and has reported after each.
-    if (holdup.isMinority(holdup.deaf) && holdup.overdueNanos > tempo.silence().toNanos() * 2 / 3) {
+    // A node that wakes from a pause seems deaf for a moment too, so it must go on reporting so.
+    deafChecks += holdup.isMinority(holdup.deaf) ? 1 : 0;
+    if (holdup.isMinority(holdup.deaf)
+        && deafChecks * tempo.check().toNanos() > tempo.silence().toNanos() * 2 / 3) {
       return rollBack(holdup.deaf);
     }
     if (holdup.sealedNanos > patienceNanos
@@ -124,6 +138,7 @@ public final class Stalls {
   }
 
   private Optional<Verdict> rollBack(List<NodeId> culprits) {
+    deafChecks = 0;
     blamed = !culprits.isEmpty();
     rollbacks = Math.min(MOST_DOUBLINGS, rollbacks + 1);
     rolledBackNanos = clock.nanos();

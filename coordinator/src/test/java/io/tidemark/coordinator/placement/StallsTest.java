@@ -59,6 +59,13 @@ class StallsTest {
   }
 
   @Test
+  void aWorkerThatHasJustWokenFromAPauseIsNotTakenForDeaf() {
+    var holdup = new Stalls.Holdup(900_000_000, 0, 3, new TreeMap<>(Map.of(CY, Wait.NONE)), List.of(CY));
+
+    assertThat(stalls.judge(holdup, Tempo.DIRECT, _ -> true)).isEmpty();
+  }
+
+  @Test
   void workThatIsMerelySlowGetsSixSeconds() {
     assertThat(stall(Map.of(ANN, waitsFor(CY), CY, Wait.NONE), false, List.of()))
         .isEqualTo(new Outcome(6050, new Verdict(List.of(CY), true)));
