@@ -45,7 +45,7 @@ Counted are the leader's loops that move work or give up on a node, and the work
 | | Before | Now |
 | --- | --- | --- |
 | Controllers | 11: relief, levelling, restoring, warming up, slow disks, hot shards, the wish for a handover, patience with blame, probation, rehoming, the pace of transfers | 6: weights, the levelling of partitions, stalls, probation with slow disks, rehoming, the pace of transfers |
-| Named constants in them | 45 in 9 classes | 17: 13 in `Limits`, and 4 that only shape an average or cap a count |
+| Named constants in them | 44 in 9 classes | 18: 14 in `Limits`, and 4 that only shape an average or cap a count |
 | Meanings of "behind" | 6, three of them by the producers' timestamps | 1, and "four times behind" for a deep backlog |
 
 The sizing of epochs (7 constants) and of backfills (9) and the detection of silence (4) are as they were, but go by the new signal.

@@ -2,6 +2,8 @@ package io.tidemark.coordinator.epochs;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.PriorityQueue;
+import java.util.Queue;
 import io.tidemark.coordinator.placement.Limits;
 import io.tidemark.coordinator.placement.Probation;
 import io.tidemark.protocol.EpochPlan;
@@ -166,16 +168,17 @@ public final class Readers {
   void level() {
     recount();
     double fairCost = loads.values().stream().mapToDouble(load -> load.cost).average().orElse(0);
-    List<Load> givers = new ArrayList<>(loads.values());
-    givers.removeIf(load -> load.partitions.isEmpty());
+    Queue<Load> givers = new PriorityQueue<>(Comparator.comparingDouble(load -> -load.level(0)));
+    givers.addAll(loads.values());
+    // Searching a thousand members for each partition would hold the leader up.
+    Map<RelationId, Load> takers = new HashMap<>();
     long movesLeft = Math.ceilDiv(partitions().count(), Limits.MOVED_ONE_IN);
     while (movesLeft > 0 && !givers.isEmpty()) {
-      Load from =
-          givers.stream().max(Comparator.comparingDouble(load -> load.level(0))).orElseThrow();
-      if (relieve(from, fairCost)) {
+      Load from = givers.remove();
+      if (relieve(from, fairCost, takers)) {
         movesLeft--;
-      } else {
-        givers.remove(from);
+        takers.clear();
+        givers.add(from);
       }
     }
   }
@@ -186,7 +189,7 @@ public final class Readers {
     return load == null ? 0 : load.partitions.size();
   }
 
-  private boolean relieve(Load from, double fairCost) {
+  private boolean relieve(Load from, double fairCost, Map<RelationId, Load> takers) {
     Partition best = null;
     Load bestTo = from;
     double bestExcess = Double.NEGATIVE_INFINITY;
@@ -196,7 +199,7 @@ public final class Readers {
       if (partition.cost > fairCost && from.member.weight() > Limits.WEIGHT_STEP) {
         continue;
       }
-      Load to = emptiest(partition);
+      Load to = takers.computeIfAbsent(partition.source, _ -> emptiest(partition));
       if (from.level(0) > Limits.UNEQUAL * to.level(0)
           && to.level(partition.cost) < from.level(-partition.cost / 2)) {
         double excess = from.share(partition.source) - to.share(partition.source);

@@ -59,7 +59,7 @@ public final class Stalls {
     }
 
     boolean isMinority(Collection<NodeId> some) {
-      return !some.isEmpty() && 2 * some.size() <= nodes;
+      return !some.isEmpty() && 2 * some.size() < nodes;
     }
   }
 
