@@ -48,6 +48,8 @@ public final class Supervisor {
   /** Since when a generation could have started, if not for workers that are still starting. */
   private OptionalLong gatheringSinceNanos = OptionalLong.empty();
 
+  private boolean hasStartedGeneration;
+
   private CopyIndex index = new CopyIndex(Placement.NONE);
 
   /**
@@ -136,7 +138,7 @@ public final class Supervisor {
       }
       shards.add(after);
     }
-    if (awaitsStarters(old)) {
+    if (!hasStartedGeneration && awaitsStarters(old)) {
       obstacle = "waiting for workers to start";
       return null;
     }
@@ -264,6 +266,7 @@ public final class Supervisor {
 
   private Placement nextGeneration(
       Placement old, Stamp base, List<ShardPlacement> shards, Recovery rules) {
+    hasStartedGeneration = true;
     long generation = old.generation() + 1;
     Lineage lineage = old.lineage().then(generation, base.epoch());
     return next(old, generation, base, lineage, shards, addresses(old), rules);

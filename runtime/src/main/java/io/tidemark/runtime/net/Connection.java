@@ -103,9 +103,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     end(welcomed ? End.BROKEN : End.UNREACHABLE, reason);
   }
 
-  /** Ends this connection so that the next one takes over its messages at once. */
+  /** Ends this connection so that the next one takes over its messages at once. It gives no reason, since nothing has failed. */
   void renew() {
-    end(End.BROKEN, "this node has more to say in its hello");
+    end(End.BROKEN, "");
   }
 
   @Override

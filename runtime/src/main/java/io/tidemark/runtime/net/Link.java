@@ -125,7 +125,7 @@ final class Link {
     if (loop.isShuttingDown()) {
       return;
     }
-    if (!reason.equals(lastFailures.put(target, reason))) {
+    if (!reason.isEmpty() && !reason.equals(lastFailures.put(target, reason))) {
       (end == Connection.End.REFUSED ? LOG.atWarn() : LOG.atInfo())
           .log("No {} connection to {} at {}: {}", hello.channel(), hello.to(), target, reason);
     }
