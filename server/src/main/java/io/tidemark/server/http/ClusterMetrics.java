@@ -1,6 +1,7 @@
 package io.tidemark.server.http;
 
 import static io.tidemark.plan.SystemRelations.BUILDS;
+import static io.tidemark.plan.SystemRelations.DECISIONS;
 import static io.tidemark.plan.SystemRelations.NODES;
 import static io.tidemark.plan.SystemRelations.PINS;
 import static io.tidemark.plan.SystemRelations.PROGRESS;
@@ -76,6 +77,7 @@ final class ClusterMetrics {
               PROGRESS,
               "holds_epoch_back",
               "node"),
+          new Sum("decision", "What the leader has decided about load and failures.", DECISIONS, "value", "name", "node"),
           new Sum(
               "memory_bytes",
               "Memory that a worker's store holds.",
@@ -168,7 +170,8 @@ final class ClusterMetrics {
     private Labels labelsOf(Batch rows, int row) {
       Labels.Builder all = Labels.builder();
       for (String label : labels) {
-        all.label(label, ((BytesVector) vector(rows, label)).text(row));
+        BytesVector texts = (BytesVector) vector(rows, label);
+        all.label(label, texts.isNull(row) ? "" : texts.text(row));
       }
       return all.build();
     }

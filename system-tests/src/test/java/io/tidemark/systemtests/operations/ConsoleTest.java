@@ -213,6 +213,7 @@ class ConsoleTest {
             "tidemark_source_state{name=\"orders\",state=\"running\"} 1",
             "tidemark_staleness_seconds{kind=\"materialized view\",name=\"" + MARKUP,
             "tidemark_shards_led{name=\"node2\"}",
+            "tidemark_decision{name=\"weight\",node=\"node2\"}",
             "tidemark_request_seconds_count",
             "jvm_memory_used_bytes");
   }
