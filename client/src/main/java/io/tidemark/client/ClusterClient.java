@@ -399,7 +399,7 @@ public final class ClusterClient implements Cluster {
     EpochSnapshot newest = feed.newest();
     if (newest != null) {
       pinned.keySet().retainAll(newest.pinned());
-      gauge.observe(newest.sources());
+      gauge.observe(newest.committed(), placement.grid().tempo());
     }
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.postgres.CatalogRows;
 import io.tidemark.plan.postgres.CatalogSchema;
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Origin;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.query.ReadCache;
@@ -225,6 +226,10 @@ final class EpochSnapshot implements Snapshot {
   /** Returns the epochs that users had pinned when this one was announced. */
   List<Long> pinned() {
     return heard.pinned();
+  }
+
+  CommittedEpoch committed() {
+    return heard.epoch();
   }
 
   Map<RelationId, SourceProgress> sources() {

@@ -373,7 +373,12 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   /** Stops relying on whoever holds the next commit back, and says why to roll back, if at all. */
   private Optional<String> judgeStall(EpochDriver driver) {
     Stalls.Verdict verdict =
-        stalls.judge(driver.holdup().believing(workers::isPrompt), tempo(), supervisor.trust()::isTrusted).orElse(null);
+        stalls
+            .judge(
+                driver.holdup().believing(workers::isPrompt),
+                tempo(),
+                supervisor.trust()::isTrusted)
+            .orElse(null);
     if (verdict == null) {
       return Optional.empty();
     }

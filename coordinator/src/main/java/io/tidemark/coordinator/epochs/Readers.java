@@ -2,8 +2,6 @@ package io.tidemark.coordinator.epochs;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.PriorityQueue;
-import java.util.Queue;
 import io.tidemark.coordinator.placement.Limits;
 import io.tidemark.coordinator.placement.Probation;
 import io.tidemark.protocol.EpochPlan;
@@ -18,6 +16,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;

@@ -60,7 +60,8 @@ class StallsTest {
 
   @Test
   void aWorkerThatHasJustWokenFromAPauseIsNotTakenForDeaf() {
-    var holdup = new Stalls.Holdup(900_000_000, 0, 3, new TreeMap<>(Map.of(CY, Wait.NONE)), List.of(CY));
+    var holdup =
+        new Stalls.Holdup(900_000_000, 0, 3, new TreeMap<>(Map.of(CY, Wait.NONE)), List.of(CY));
 
     assertThat(stalls.judge(holdup, Tempo.DIRECT, _ -> true)).isEmpty();
   }

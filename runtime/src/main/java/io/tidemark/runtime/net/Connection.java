@@ -103,7 +103,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     end(welcomed ? End.BROKEN : End.UNREACHABLE, reason);
   }
 
-  /** Ends this connection so that the next one takes over its messages at once. It gives no reason, since nothing has failed. */
+  /**
+   * Ends this connection so that the next one takes over its messages at once. It gives no reason,
+   * since nothing has failed.
+   */
   void renew() {
     end(End.BROKEN, "");
   }

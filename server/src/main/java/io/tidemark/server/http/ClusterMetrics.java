@@ -77,7 +77,13 @@ final class ClusterMetrics {
               PROGRESS,
               "holds_epoch_back",
               "node"),
-          new Sum("decision", "What the leader has decided about load and failures.", DECISIONS, "value", "name", "node"),
+          new Sum(
+              "decision",
+              "What the leader has decided about load and failures.",
+              DECISIONS,
+              "value",
+              "name",
+              "node"),
           new Sum(
               "memory_bytes",
               "Memory that a worker's store holds.",
