@@ -32,12 +32,14 @@ import io.tidemark.gateway.wire.Connection;
 import io.tidemark.gateway.wire.LoopState;
 import io.tidemark.gateway.wire.OpenSessions;
 import io.tidemark.plan.Relation;
+import io.tidemark.runtime.Affinity;
 import io.tidemark.runtime.Linux;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -87,11 +89,7 @@ public final class Gateway implements AutoCloseable {
     background =
         Executors.newFixedThreadPool(
             Math.max(2, threads),
-            Thread.ofPlatform()
-                .name("planner-", 1)
-                .stackSize(PLANNER_STACK_BYTES)
-                .daemon()
-                .factory());
+            helpers(Thread.ofPlatform().name("planner-", 1)));
     Function<Relation.Source, CompletableFuture<?>> validation =
         source ->
             CompletableFuture.runAsync(
@@ -103,13 +101,11 @@ public final class Gateway implements AutoCloseable {
             cluster,
             capacity,
             limits.memoryBytes() / 2,
-            Thread.ofPlatform()
-                .name("subscriptions")
-                .stackSize(PLANNER_STACK_BYTES)
-                .daemon()
-                .factory());
+            helpers(Thread.ofPlatform().name("subscriptions")));
     for (EventExecutor executor : loops) {
       EventLoop loop = (EventLoop) executor;
+      List<Integer> cpus = Affinity.part(limits.cpus(), states.size(), threads);
+      loop.execute(() -> Affinity.confineTo(cpus));
       Admission admission =
           new Admission(System::nanoTime, cluster::pressure, limits.cpusWhileBehind() / threads);
       Turns turns = new Turns(loop, cluster::pressure);
@@ -195,6 +191,11 @@ public final class Gateway implements AutoCloseable {
     loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     background.shutdownNow();
     subscriptions.close();
+  }
+
+  private static ThreadFactory helpers(Thread.Builder.OfPlatform named) {
+    ThreadFactory threads = named.stackSize(PLANNER_STACK_BYTES).daemon().factory();
+    return body -> threads.newThread(Affinity.unconfined(body));
   }
 
   private static final class Acceptor extends ChannelInitializer<Channel> {

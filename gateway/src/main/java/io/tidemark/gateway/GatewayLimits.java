@@ -1,14 +1,25 @@
 package io.tidemark.gateway;
 
+import java.util.List;
+
 /**
  * What a gateway may take of its node.
  *
  * @param cpusWhileBehind how many CPUs its threads may keep busy while ingest is behind
  * @param memoryBytes for its connections, their input and output, statements and unsent writes
  * @param scans how many statements may scan at once
+ * @param cpus the CPUs to divide among its threads, or none if they may run anywhere
  */
-public record GatewayLimits(int threads, double cpusWhileBehind, long memoryBytes, int scans) {
+public record GatewayLimits(int threads, double cpusWhileBehind, long memoryBytes, int scans, List<Integer> cpus) {
   private static final int SCANS = 256;
+
+  public GatewayLimits(int threads, double cpusWhileBehind, long memoryBytes, int scans) {
+    this(threads, cpusWhileBehind, memoryBytes, scans, List.of());
+  }
+
+  public GatewayLimits on(List<Integer> ownCpus) {
+    return new GatewayLimits(threads, cpusWhileBehind, memoryBytes, scans, ownCpus);
+  }
 
   /** Returns the limits on a node with so many CPUs, most of which a worker needs if it has one. */
   public static GatewayLimits of(int cpus, boolean besideWorker) {

@@ -33,7 +33,6 @@ public final class Linux {
   private static final long SCHED_ATTR_BYTES = 48;
   private static final long SCHED_POLICY_OFFSET = 4;
   private static final long SCHED_FLAGS_OFFSET = 8;
-  private static final long SCHED_NICE_OFFSET = 16;
   private static final long SCHED_RUNTIME_OFFSET = 24;
   private static final long SCHED_FLAG_RESET_ON_FORK = 1;
   private static final int SCHED_OTHER = 0;
@@ -72,12 +71,6 @@ public final class Linux {
   /** Returns a second descriptor for the same file or socket, or -1. */
   public static int duplicate(int descriptor) {
     return call(DUP, descriptor);
-  }
-
-  /** Returns the least value for a thread that has ended, or that is not of an ordinary class. */
-  public static int niceness(int thread) {
-    MemorySegment attributes = schedulingOf(thread);
-    return attributes == null ? Integer.MIN_VALUE : attributes.get(JAVA_INT, SCHED_NICE_OFFSET);
   }
 
   /**

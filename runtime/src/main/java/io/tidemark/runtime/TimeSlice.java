@@ -33,9 +33,5 @@ public final class TimeSlice {
     public HeavyThread(Runnable body, String name, long stackBytes) {
       super(null, body, name, stackBytes);
     }
-
-    public long cpuNanos() {
-      return Math.max(0, THREADS.getThreadCpuTime(threadId()));
-    }
   }
 }

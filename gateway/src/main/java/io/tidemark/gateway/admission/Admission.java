@@ -35,7 +35,7 @@ public final class Admission {
   static final long MAX_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** After this long, the loop sends its answers and looks at its sockets again. */
-  private static final long SLICE_NANOS = 200_000;
+  private static final long SLICE_NANOS = 1_000_000;
 
   private static final long MAX_REST_NANOS = Duration.ofMillis(20).toNanos();
   private static final long STRAINED_REST_NANOS = Duration.ofMillis(2).toNanos();

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannelConfig;
 import io.tidemark.runtime.Receivers;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -50,5 +51,10 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
   private void sendReceipt(ChannelHandlerContext context) {
     receiptDue = false;
     context.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
+    if (Traffic.of(hello.channel()) == Traffic.QUERY
+        && context.channel().config() instanceof EpollSocketChannelConfig socket) {
+      // Nothing else flows back, so Linux would acknowledge each message with a packet of its own.
+      socket.setTcpQuickAck(false);
+    }
   }
 }

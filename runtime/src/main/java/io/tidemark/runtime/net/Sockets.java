@@ -19,6 +19,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import io.tidemark.runtime.Affinity;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Linux;
@@ -49,7 +50,7 @@ final class Sockets implements AutoCloseable {
       ThreadFactory threads =
           task -> {
             Runnable body = traffic == Traffic.BULK ? task : Linux.prompt(task);
-            var thread = new FastThreadLocalThread(null, body, name, Codec.STACK_BYTES);
+            var thread = new FastThreadLocalThread(null, Affinity.unconfined(body), name, Codec.STACK_BYTES);
             thread.setDaemon(true);
             return thread;
           };

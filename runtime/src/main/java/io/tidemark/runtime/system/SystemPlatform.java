@@ -78,8 +78,6 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   private final SecureRandom seeds = new SecureRandom();
   private final Queue<ThreadLoop> loops = new ConcurrentLinkedQueue<>();
   private final Queue<Supplier<CompletableFuture<String>>> probes = new ConcurrentLinkedQueue<>();
-  private final RightOfWay rightOfWay =
-      new RightOfWay(LANE_NICENESS, () -> loops.stream().mapToLong(ThreadLoop::heavyNanos).sum());
   private final Consumer<Throwable> onHalt;
   private final DataFolder folder;
   private final CreationGuard guard;
@@ -182,13 +180,6 @@ public final class SystemPlatform implements Platform, AutoCloseable {
     return newLoop(name, BULK_NICENESS);
   }
 
-  /**
-   * From now on, heavy work gets only the CPU time that is left over, as long as that is enough.
-   */
-  public void putQueriesFirst() {
-    rightOfWay.start();
-  }
-
   @Override
   public RandomGenerator newRandom() {
     return new SplittableRandom(seeds.nextLong());
@@ -218,7 +209,6 @@ public final class SystemPlatform implements Platform, AutoCloseable {
    */
   @Override
   public void close() {
-    rightOfWay.close();
     network.close();
     loops.forEach(ThreadLoop::close);
     folder.close();

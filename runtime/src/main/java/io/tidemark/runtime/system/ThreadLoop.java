@@ -1,5 +1,6 @@
 package io.tidemark.runtime.system;
 
+import io.tidemark.runtime.Affinity;
 import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Linux;
 import io.tidemark.runtime.Loop;
@@ -42,8 +43,8 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     thread =
         niceness > 0
             ? new TimeSlice.HeavyThread(
-                Linux.yielding(niceness, this::run), name, Codec.STACK_BYTES)
-            : new Thread(null, this::run, name, Codec.STACK_BYTES);
+                Linux.yielding(niceness, Affinity.unconfined(this::run)), name, Codec.STACK_BYTES)
+            : new Thread(null, Affinity.unconfined(this::run), name, Codec.STACK_BYTES);
     thread.setDaemon(true);
   }
 
@@ -64,11 +65,6 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   public void schedule(Duration delay, Runnable task) {
     long dueNanos = System.nanoTime() + delay.toNanos();
     execute(() -> timers.add(new Timer(dueNanos, timersAdded++, task)));
-  }
-
-  /** Returns the CPU time so far if this is a loop for heavy work, and otherwise zero. */
-  long heavyNanos() {
-    return thread instanceof TimeSlice.HeavyThread heavy ? heavy.cpuNanos() : 0;
   }
 
   /** Drops the waiting tasks, and waits for the running one unless that is the caller. */

@@ -7,6 +7,7 @@ import io.tidemark.coordinator.OriginFile;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.GatewayLimits;
 import io.tidemark.protocol.Role;
+import io.tidemark.runtime.Affinity;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.net.Creation;
 import io.tidemark.runtime.system.SystemPlatform;
@@ -84,13 +85,11 @@ public final class Node implements AutoCloseable {
               Gateway.start(
                   cluster,
                   config.sqlAddress(),
-                  GatewayLimits.of(config.lanes(), config.roles().contains(Role.WORKER)),
+                  GatewayLimits.of(config.lanes(), config.roles().contains(Role.WORKER))
+                      .on(Affinity.shareOf(config.name().name(), config.lanes())),
                   config.credentials() == null ? null : config.credentials().security(),
                   StandardConnectors::validate));
       gateway.ifPresent(sql -> platform.network().readOn(Channel.CONFIRMED, sql.firstLoop()));
-      if (gateway.isPresent() && config.roles().contains(Role.WORKER)) {
-        platform.putQueriesFirst();
-      }
       HttpPort.Sql sql =
           client
               .map(cluster -> new HttpPort.Sql(config.name(), cluster, config.sqlAddress()))
