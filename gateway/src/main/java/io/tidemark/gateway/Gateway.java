@@ -88,8 +88,7 @@ public final class Gateway implements AutoCloseable {
     // At least two, so that one enormous statement does not hold up all planning.
     background =
         Executors.newFixedThreadPool(
-            Math.max(2, threads),
-            helpers(Thread.ofPlatform().name("planner-", 1)));
+            Math.max(2, threads), helpers(Thread.ofPlatform().name("planner-", 1)));
     Function<Relation.Source, CompletableFuture<?>> validation =
         source ->
             CompletableFuture.runAsync(

@@ -10,7 +10,8 @@ import java.util.List;
  * @param scans how many statements may scan at once
  * @param cpus the CPUs to divide among its threads, or none if they may run anywhere
  */
-public record GatewayLimits(int threads, double cpusWhileBehind, long memoryBytes, int scans, List<Integer> cpus) {
+public record GatewayLimits(
+    int threads, double cpusWhileBehind, long memoryBytes, int scans, List<Integer> cpus) {
   private static final int SCANS = 256;
 
   public GatewayLimits(int threads, double cpusWhileBehind, long memoryBytes, int scans) {

@@ -37,7 +37,7 @@ final class ReadQueue {
 
   /**
    * For each lane that is at work, one of the loops rests between reads, but never the last of
-   * several. Priorities cannot do this, since the idle class has none.
+   * several.
    */
   ReadQueue(Clock clock, List<Loop> loops, IntSupplier busyLanes) {
     this.loops = loops;

@@ -5,7 +5,7 @@ package io.tidemark.gateway.session;
  * latter pays when queries are many, and their clients are not waiting to send the next.
  */
 public final class Pace {
-  private static final long PERIOD_NANOS = 1_000_000;
+  private static final long PERIOD_NANOS = 1_500_000;
 
   /** Below 2,000 queries a second, a period would gather too few to be worth the delay. */
   private static final long CROWD_GAP_NANOS = 500_000;

@@ -11,8 +11,8 @@ class PaceTest {
   private long nowNanos;
 
   @Test
-  void aCrowdIsServedOnceAMillisecond() {
-    assertThat(pauseAfter(2000, 70 * MICRO)).isBetween(1L, 1000 * MICRO);
+  void aCrowdIsServedOnABeat() {
+    assertThat(pauseAfter(2000, 70 * MICRO)).isBetween(1L, 1500 * MICRO);
   }
 
   @Test

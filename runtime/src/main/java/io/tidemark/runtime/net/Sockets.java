@@ -50,7 +50,8 @@ final class Sockets implements AutoCloseable {
       ThreadFactory threads =
           task -> {
             Runnable body = traffic == Traffic.BULK ? task : Linux.prompt(task);
-            var thread = new FastThreadLocalThread(null, Affinity.unconfined(body), name, Codec.STACK_BYTES);
+            var thread =
+                new FastThreadLocalThread(null, Affinity.unconfined(body), name, Codec.STACK_BYTES);
             thread.setDaemon(true);
             return thread;
           };
