@@ -382,6 +382,14 @@ final class Engine {
     return shards.stream().mapToInt(HeapShard::rowCount).sum();
   }
 
+  long scannedRows() {
+    return shards.stream().mapToLong(HeapShard::scannedRows).sum();
+  }
+
+  boolean holdsSources() {
+    return errors.keySet().stream().anyMatch(cause -> new ViewError(cause.view(), cause.state(), cause.message(), "", 1).holdsSources());
+  }
+
   long parcelBytes() {
     return parcelBytes;
   }

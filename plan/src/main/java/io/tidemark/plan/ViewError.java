@@ -19,6 +19,7 @@ public record ViewError(
   private static final String BACKLOG =
       "a burst of joined or expiring rows is still being worked off";
   private static final String SUSPENDED = "is suspended: ";
+  private static final String OVERLOAD = "its sources wait until a backlog has been worked off";
   private static final String TOO_LARGE = "a join has stopped because it would make more than ";
 
   /** Counts the shards' tables that a building view has begun to load and not finished. */
@@ -30,6 +31,17 @@ public record ViewError(
   /** Counts the shards in which an operator has put off output that is too much for one epoch. */
   public static ViewError bursts(RelationId view, long shards) {
     return new ViewError(view, SqlState.CANNOT_CONNECT_NOW, BACKLOG, "", shards);
+  }
+
+  /** Counts the shards whose burst has lasted so long that the view should get no more input. */
+  public static ViewError overloads(RelationId view, long shards) {
+    return new ViewError(view, SqlState.CANNOT_CONNECT_NOW, OVERLOAD, "", shards);
+  }
+
+  /** Says that a join has stopped for good, because counting its rows would overflow. */
+  public static ViewError tooManyCopies(RelationId view) {
+    return new ViewError(
+        view, SqlState.PROGRAM_LIMIT_EXCEEDED, TOO_LARGE + "a bigint's worth of rows", "", 1);
   }
 
   /** Says that a join has stopped for good. */
@@ -61,7 +73,12 @@ public record ViewError(
 
   /** Returns whether the error ends by itself. */
   public boolean passes() {
-    return message.equals(UNFINISHED_LOAD) || message.equals(BACKLOG);
+    return message.equals(UNFINISHED_LOAD) || message.equals(BACKLOG) || holdsSources();
+  }
+
+  /** Returns whether the view's sources must wait while the error lasts. */
+  public boolean holdsSources() {
+    return message.equals(OVERLOAD);
   }
 
   /** Returns whether only a new definition ends the error. */

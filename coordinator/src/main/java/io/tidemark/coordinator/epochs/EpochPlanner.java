@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.Set;
+
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
@@ -60,6 +62,7 @@ final class EpochPlanner {
   private final Map<RelationId, Long> lastRead = new HashMap<>();
 
   private long catalogVersion = -1;
+ private Backpressure backpressure = new Backpressure(Set.of());
   private long reviewedNanos;
   private List<EpochPlan.Feed> lastFeeds = List.of();
 
@@ -99,6 +102,7 @@ final class EpochPlanner {
     watch.follow(catalog);
     sources.keySet().removeIf(source -> catalog.find(source).isEmpty());
     SourceWatch.sourcesOf(catalog).forEach(this::discover);
+ backpressure = Backpressure.of(catalog, state.history().latest());
 
     SortedMap<RelationId, Long> oldest = new TreeMap<>();
     sources.forEach((id, progress) -> {
@@ -152,7 +156,7 @@ final class EpochPlanner {
   private EpochPlan.Feed feed(Stamp stamp, Catalog catalog, RelationId source, long horizonMillis) {
     SourceProgress progress = requireNonNull(sources.get(source));
     List<EpochPlan.Replay> replays =
-        builds.replays(catalog, source, progress, pacing.replayBudget(workers.worstStrain()));
+        backpressure.slowed(builds.replays(catalog, source, progress, pacing.replayBudget(workers.worstStrain())));
     boolean live = Builds.hasPublishedReader(catalog, source);
     long[] starts = ((Relation.Source) catalog.get(source)).gaps().past(progress.offsets());
     List<long[]> builders = builds.startsOf(catalog, source);
@@ -188,8 +192,8 @@ final class EpochPlanner {
   }
 
   private boolean isReadable(Catalog catalog, RelationId source) {
-    return !((Relation.Source) catalog.get(source)).paused() && state.whyStopped(source) == null;
-  }
+    return !((Relation.Source) catalog.get(source)).paused() && state.whyStopped(source) == null && !backpressure.holds(source);
+ }
 
   private void discover(Relation.Source relation) {
     RelationId source = relation.id();

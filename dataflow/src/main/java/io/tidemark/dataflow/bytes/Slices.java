@@ -27,6 +27,19 @@ public final class Slices {
         && Words.equal(left.data, left.starts[leftRow], right.data, right.starts[rightRow], length);
   }
 
+  /** Compares two rows as unsigned bytes. */
+  public static int compare(BytesVector rows, int a, int b) {
+    int aStart = rows.starts[a];
+    int bStart = rows.starts[b];
+    return Arrays.compareUnsigned(
+        rows.data, aStart, aStart + rows.lengths[a], rows.data, bStart, bStart + rows.lengths[b]);
+  }
+
+  public static int compare(BytesVector rows, int row, byte[] other) {
+    int start = rows.starts[row];
+    return Arrays.compareUnsigned(rows.data, start, start + rows.lengths[row], other, 0, other.length);
+  }
+
   public static void move(BytesVector vector, int from, int to) {
     vector.starts[to] = vector.starts[from];
     vector.lengths[to] = vector.lengths[from];

@@ -49,7 +49,7 @@ record ConstantJoin(Rel.Join join, boolean constantsAreLeft, List<UnaryOperator<
   }
 
   /** Returns a plan's rows if it only lists them, and otherwise none. */
-  private static List<List<Expr>> rowsOf(Rel rel) {
+  static List<List<Expr>> rowsOf(Rel rel) {
     return switch (rel) {
       case Rel.Values values -> values.rows();
       case Rel.Project(Rel.Values values, List<Expr> outputs) ->

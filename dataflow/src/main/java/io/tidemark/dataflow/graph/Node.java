@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.graph;
 
+import io.tidemark.dataflow.join.BoundFilter;
+
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.pipeline.Pipeline;
@@ -48,6 +50,12 @@ public sealed interface Node {
       return inputs.stream().map(input -> input.traits().retractable()).toList();
     }
   }
+
+  /** Lets through the rows of the first input that lie beyond their key's bound in the second. */
+  record Bounding(List<Input> inputs, boolean inclusive, BoundFilter.Tables tables) implements Node {}
+
+  /** Extends each row by each of many constant rows. Its table is its backlog. */
+  record Expanding(Input input, Rel.Values constants, TableId table) implements Unary {}
 
   /** Lets through the rows of each shard that have a chance in a top-N over all shards. */
   record Sifting(Input input, Rel.TopN topN, TableId table) implements Top {}

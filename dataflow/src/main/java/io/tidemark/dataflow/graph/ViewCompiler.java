@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.graph;
 
+import io.tidemark.dataflow.join.BoundFilter;
+
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.pipeline.Pipeline;
@@ -182,6 +184,13 @@ final class ViewCompiler {
     if (timed.isPresent()) {
       return List.of(expiring(timed.get()));
     }
+    Optional<Edge> bounded =
+        Optional.of(rel)
+            .filter(_ -> view.layoutVersion() > 0)
+            .flatMap(plan -> MovingBound.of(plan, others::uniqueKeyOfView).map(this::bounding).or(() -> WideCrossJoin.of(plan).map(this::expanding)));
+    if (bounded.isPresent()) {
+      return List.of(bounded.get());
+    }
     return switch (rel) {
       case Rel.Scan scan -> List.of(others.scan(scan.relation()));
       case Rel.Values values -> constants(values);
@@ -278,6 +287,28 @@ final class ViewCompiler {
         traits);
   }
 
+  private Edge bounding(MovingBound filter) {
+    List<Integer> keys = IntStream.range(0, filter.order().size() - 1).boxed().toList();
+    List<Input> inputs =
+        Stream.of(filter.rows(), filter.bounds())
+            .map(side -> gathered(edges(side), keys))
+            .map(side -> new Input(side.edges(), side.placement(), filter.order()))
+            .toList();
+    Input rows = inputs.getFirst();
+    BoundFilter.Tables tables = new BoundFilter.Tables(newTable(true), newTable(false), newTable(false));
+    return add(new Node.Bounding(inputs, filter.inclusive(), tables), rows.types(), new Traits(rows.placement(), rows.traits().uniqueKey(), true))
+        .with(passed -> passed.project(filter.outputs()));
+  }
+
+  private Edge expanding(WideCrossJoin join) {
+    Input input = new Input(edges(join.input()), new Placement.Scattered());
+    return add(
+            new Node.Expanding(input, join.constants(), newTable(false)),
+            Stream.concat(input.types().stream(), join.constants().types().stream()).toList(),
+            new Traits(input.placement(), null, input.traits().retractable()))
+        .with(join.after());
+  }
+
   private TableId newSideTable() {
     TableId table = newTable(false);
     nextPart++;
@@ -344,7 +375,10 @@ final class ViewCompiler {
 
   /** A view that skips loses a group for good when its result fails. */
   private boolean climbs(Rel.TopN topN, List<Edge> rows) {
+    // A row that climbs into a tie frees a dense rank for a loser, which the first layout forgot.
+    boolean freesPlaces = topN.ranking() == Rel.Ranking.DENSE_RANK && (topN.limit() > 1 || topN.offset() > 0);
     return rows.size() == 1
+        && !(freesPlaces && view.layoutVersion() > 0)
         && !SkippedRows.areKept(view)
         && rows.getFirst().origin() instanceof Edge.Upstream(int node)
         && nodes.get(node) instanceof Node.Grouping grouping

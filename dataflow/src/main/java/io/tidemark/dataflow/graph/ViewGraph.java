@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.graph;
 
+import io.tidemark.storage.TableId;
+
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Relation;
 import java.util.List;
@@ -19,4 +21,17 @@ public record ViewGraph(Relation relation, List<Node> nodes, Pipeline output, Tr
 
   static final int SKIPPED_ROWS_PART = 2;
   static final int FIRST_OPERATOR_PART = 3;
+
+  /** More than a view has parts. Tables that a node may lack lie multiples of this further on. */
+  private static final int PARTS = 1 << 20;
+
+  /** Returns the table that says since when the node with this table has been behind. */
+  public static TableId lagTable(TableId own) {
+    return new TableId(own.relation(), own.part() + PARTS, false);
+  }
+
+  /** Returns the table that sums up the long lists of a top-N with this table. */
+  public static TableId segmentTable(TableId own) {
+    return new TableId(own.relation(), own.part() + 2 * PARTS, true);
+  }
 }

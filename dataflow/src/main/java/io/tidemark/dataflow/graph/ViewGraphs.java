@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.graph;
 
+import org.jspecify.annotations.Nullable;
+
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Placeholders;
@@ -91,6 +93,11 @@ public final class ViewGraphs {
         new Edge.Events(source.id()),
         new Traits(new Placement.Scattered(), null, false),
         Pipeline.identity(types));
+  }
+
+  /** Returns the columns in which a view's rows differ, or null if none are known or it is no view. */
+  @Nullable List<Integer> uniqueKeyOfView(RelationId id) {
+    return catalog.get(id) instanceof Relation.View view ? of(view).traits().uniqueKey() : null;
   }
 
   /** Returns the edge that starts at a relation. */

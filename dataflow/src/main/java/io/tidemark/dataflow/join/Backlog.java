@@ -19,6 +19,9 @@ public final class Backlog {
   private static final long HEADER = 0;
   private static final long STOPPED = -1;
 
+  /** The entry that adds up the output's rows with very many copies. */
+  private static final long HEAVY_COPIES = -2;
+
   /** An entry meets a whole page at once, so it must be small. */
   private static final int MAX_ENTRY_ROWS = 64;
 
@@ -152,6 +155,15 @@ public final class Backlog {
       header.put(progress.position.after());
     }
     write(HEADER, header.array(), state);
+  }
+
+  long heavyCopies(ShardWriter state) {
+    byte[] stored = read(HEAVY_COPIES, state);
+    return stored == null ? 0 : ByteBuffer.wrap(stored).getLong();
+  }
+
+  void setHeavyCopies(long copies, ShardWriter state) {
+    write(HEAVY_COPIES, copies == 0 ? null : ByteBuffer.allocate(Long.BYTES).putLong(copies).array(), state);
   }
 
   private byte @Nullable [] read(long number, ShardWriter state) {

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.join;
 
+import io.tidemark.dataflow.scratch.Lag;
+
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.dataflow.scratch.FanOutBudget;
@@ -19,45 +21,74 @@ public final class PacedJoin {
   /** One epoch's changes in one shard that make more would take long, and fill the disks. */
   private static final long MAX_PAIRS = 250_000_000;
 
+  /** Pairs with fewer copies than this are too light to add up to an overflow. */
+  private static final long HEAVY_COPIES = 1 << 20;
+
   private final JoinOperator join;
   private final Backlog backlog;
   private final RelationId view;
   private final Allowance allowance;
+  private final Lag lag;
   private final Consumer<ViewError> errors;
+  private final long maxCopies;
+  
 
+  /** Creates a join that runs in so many shards. */
   public PacedJoin(
-      JoinOperator join, TableId backlog, FanOutBudget budget, Consumer<ViewError> errors) {
+      JoinOperator join, TableId backlog, Lag lag, FanOutBudget budget, int shardCount, Consumer<ViewError> errors) {
     this.join = join;
     this.backlog = new Backlog(backlog);
     this.view = backlog.relation();
+    this.lag = lag;
     allowance = new Allowance(budget, view);
+    maxCopies = Long.MAX_VALUE / 2 / shardCount;
     this.errors = errors;
   }
 
   /** Takes all of an epoch's changes of some keys, as rows that start with their join key. */
-  public void process(List<Records> inputs, ShardWriter state, Consumer<Batch> output) {
+  public void process(List<Records> inputs, long nowMicros, ShardWriter state, Consumer<Batch> output) {
     backlog.load(state);
     if (backlog.isStopped()) {
       return;
     }
     boolean wasBehind = !backlog.isEmpty();
-    join.sendTo(output);
+    join.sendTo(rows -> output.accept(counted(rows, state)));
     allowance.beginTurn();
-    for (int side = 0; side < inputs.size() && !backlog.isStopped(); side++) {
-      if (inputs.get(side).size() > 0) {
-        admit(side, inputs.get(side), state);
+    boolean fellBehind = false;
+    try {
+      for (int side = 0; side < inputs.size() && !backlog.isStopped(); side++) {
+        if (inputs.get(side).size() > 0) {
+          admit(side, inputs.get(side), state);
+        }
       }
+      fellBehind = !backlog.isEmpty();
+      while (!backlog.isEmpty() && allowance.isLeft()) {
+        workOff(state);
+      }
+    } catch (TooManyCopies _) {
+      backlog.stop();
+      errors.accept(ViewError.tooManyCopies(view));
     }
-    if (!wasBehind && backlog.isEmpty() && !backlog.isStopped()) {
-      return;
+    if (wasBehind || fellBehind || backlog.isStopped()) {
+      backlog.save(state);
+      lag.note(wasBehind, !backlog.isEmpty(), nowMicros, state);
     }
-    while (!backlog.isEmpty() && allowance.isLeft()) {
-      workOff(state);
+  }
+
+  /** Lets rows through only while a count of all shards' output would fit into a bigint. */
+  private Batch counted(Batch rows, ShardWriter state) {
+    double heavy = 0;
+    for (int row = 0; row < rows.size(); row++) {
+      heavy += Math.abs(rows.weight(row)) < HEAVY_COPIES ? 0 : (double) rows.weight(row);
     }
-    backlog.save(state);
-    if (wasBehind == backlog.isEmpty()) {
-      errors.accept(ViewError.bursts(view, wasBehind ? -1 : 1));
+    if (heavy != 0) {
+      double total = backlog.heavyCopies(state) + heavy;
+      if (Math.abs(total) > (double) maxCopies) {
+        throw new TooManyCopies();
+      }
+      backlog.setHeavyCopies((long) total, state);
     }
+    return rows;
   }
 
   private void admit(int side, Records input, ShardWriter state) {

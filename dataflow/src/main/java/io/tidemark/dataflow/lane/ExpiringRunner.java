@@ -23,6 +23,7 @@ final class ExpiringRunner implements NodeRunner {
   private final RelationId view;
   private final Allowance allowance;
   private final ErrorLog errors;
+ private final int costPerByte;
   private final CountedRows arriving;
   private final CountedRows leaving;
   private final Lifetimes lifetimes;
@@ -34,6 +35,7 @@ final class ExpiringRunner implements NodeRunner {
     view = node.table().relation();
     allowance = new Allowance(budget, view);
     this.errors = errors;
+ costPerByte = node.retractable() ? Allowance.ORDERED_ROW_COST : 1;
     arriving = new CountedRows(node.input().types(), node.input().key());
     leaving = new CountedRows(node.outputTypes(), List.of());
     lifetimes = new Lifetimes(node.conditions(), node.outputTypes().size());
@@ -44,24 +46,19 @@ final class ExpiringRunner implements NodeRunner {
   public void run(Turn turn, List<Records> inputs, Audience audience) {
     Records records = inputs.getFirst();
     allowance.beginTurn();
-    allowance.countInput(bytesOf(records.keys));
+    allowance.countInput(Allowance.bytesOf(records.keys));
     int fallenBehind =
         agenda.takeDue(
             turn.timeMicros(),
             turn.state(),
             (rows, counts) -> {
               audience.publish(leaving.decode(rows, counts));
-              return allowance.pay(bytesOf(rows));
+              return allowance.pay(costPerByte * Allowance.bytesOf(rows));
             });
     errors.addCondition(ViewError.bursts(view, fallenBehind));
     if (records.size() > 0) {
       admit(arriving.decode(records.keys, records.values), turn, audience);
     }
-  }
-
-  private static long bytesOf(BytesVector rows) {
-    return Arrays.stream(rows.lengths, 0, rows.size).asLongStream().sum()
-        + (long) Allowance.ROW_OVERHEAD_BYTES * rows.size;
   }
 
   private void admit(Batch batch, Turn turn, Audience audience) {
@@ -71,7 +68,7 @@ final class ExpiringRunner implements NodeRunner {
     appointments.clear();
     presentCounts.clear();
     for (int row = 0; row < batch.size(); row++) {
-      boolean isThere = lifetimes.schedule(batch, row, now, appointments);
+      boolean isThere = lifetimes.schedule(batch, row, agenda.clockOf(rows, row, now), appointments);
       Counts.append(presentCounts, isThere ? batch.weight(row) : 0);
     }
     agenda.add(appointments, rows, now, turn.state());

@@ -128,7 +128,7 @@ public final class Lane implements Dataflow {
   }
 
   private static boolean hasBacklog(Schedule.Task task, ShardWriter state) {
-    return task.node() instanceof Node.Joining join && Backlog.exists(join.backlog(), state);
+    return NodeRunners.hasBacklog(task.node(), state);
   }
 
   /**

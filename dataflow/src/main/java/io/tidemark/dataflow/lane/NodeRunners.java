@@ -1,5 +1,16 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.graph.ViewGraph;
+import io.tidemark.dataflow.scratch.Lag;
+import io.tidemark.dataflow.join.Expansion;
+import io.tidemark.dataflow.join.Backlog;
+import io.tidemark.dataflow.join.BoundFilter;
+import io.tidemark.dataflow.scratch.Allowance;
+import io.tidemark.storage.TableId;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.dataflow.graph.Input;
+import io.tidemark.dataflow.topn.LongLists;
+
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Node;
@@ -24,7 +35,7 @@ import io.tidemark.types.SqlType;
 import java.util.List;
 
 /** Makes the runner of each kind of node. */
-record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut) {
+record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut, int shardCount) {
   NodeRunner of(Schedule.Task task) {
     return switch (task.node()) {
       case Node.Grouping node -> new GroupingRunner(node, rowsOf(task).reader());
@@ -45,7 +56,9 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut) {
               new SharedThreshold(node.topN(), node.table(), !task.graph().relation().building()));
       case Node.Resifting node -> new OperatorRunner(node, filter(task, node.sifting())::obey);
       case Node.Listing node -> new ListingRunner(task, node);
-      case Node.Ranking node -> new OperatorRunner(node, ranking(node));
+      case Node.Ranking node -> ranking(node);
+ case Node.Bounding node -> bounding(node);
+ case Node.Expanding node -> expanding(node);
     };
   }
 
@@ -63,13 +76,51 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut) {
     return StoredRows.of(StoredLayout.of(task.graph()));
   }
 
-  private static Operator ranking(Node.Ranking node) {
-    if (!node.table().ordered()) {
-      return new CandidateMerge(node.topN(), node.table());
+  /** Returns whether a node has put off work in a shard, and so must run even if no rows come. */
+  static boolean hasBacklog(Node node, ShardWriter state) {
+    return switch (node) {
+      case Node.Joining join -> Backlog.exists(join.backlog(), state);
+      case Node.Bounding bounding -> Lag.exists(ViewGraph.lagTable(bounding.tables().rows()), state);
+      case Node.Ranking _, Node.Expanding _ -> Lag.exists(ViewGraph.lagTable(((Node.Unary) node).table()), state);
+      default -> false;
+    };
+  }
+
+  private Lag lagOf(TableId own) {
+    return new Lag(ViewGraph.lagTable(own), errors::addCondition);
+  }
+
+  private NodeRunner ranking(Node.Ranking node) {
+    TableId table = node.table();
+    if (!table.ordered()) {
+      return new OperatorRunner(node, new CandidateMerge(node.topN(), table));
     }
-    return node.forgetsLosers()
-        ? new AppendedTopN(node.topN(), node.table())
-        : new TopNOperator(node.topN(), node.table());
+    LongLists lists =
+        new LongLists(node.topN(), table, ViewGraph.segmentTable(table), node.forgetsLosers(), LongLists.SEGMENT_ROWS, new Allowance(fanOut, table.relation()));
+    NodeRunner ranking =
+        new OperatorRunner(node, node.forgetsLosers() ? new AppendedTopN(node.topN(), table, lists) : new TopNOperator(node.topN(), table, lists));
+    Lag lag = lagOf(table);
+    return (turn, inputs, audience) -> {
+      lists.begin(turn.state(), audience::publish);
+      ranking.run(turn, inputs, audience);
+      lag.note(lists.finish(turn.state()), turn.timeMicros(), turn.state());
+    };
+  }
+
+  private NodeRunner bounding(Node.Bounding node) {
+    Input rows = node.inputs().getFirst();
+    TableId table = node.tables().rows();
+    BoundFilter filter = new BoundFilter(rows.types(), rows.key(), node.inclusive(), node.tables(), new Allowance(fanOut, table.relation()));
+    Lag lag = lagOf(table);
+    return (turn, inputs, audience) ->
+        lag.note(filter.process(inputs.getFirst(), inputs.getLast(), turn.state(), audience::publish), turn.timeMicros(), turn.state());
+  }
+
+  private NodeRunner expanding(Node.Expanding node) {
+    Expansion expansion = new Expansion(node.input().types(), node.constants(), node.table(), new Allowance(fanOut, node.table().relation()));
+    Lag lag = lagOf(node.table());
+    return (turn, inputs, audience) ->
+        lag.note(expansion.process(inputs.getFirst(), turn.state(), audience::publish), turn.timeMicros(), turn.state());
   }
 
   private NodeRunner join(RelationId view, Node.Joining node) {
@@ -87,8 +138,8 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut) {
                     error,
                     () -> ErrorLog.describe(pairTypes, pairs, row),
                     pairs.weight(row)));
-    PacedJoin paced = new PacedJoin(join, node.backlog(), fanOut, errors::addCondition);
-    return (turn, inputs, audience) -> paced.process(inputs, turn.state(), audience::publish);
+    PacedJoin paced = new PacedJoin(join, node.backlog(), lagOf(node.backlog()), fanOut, shardCount, errors::addCondition);
+    return (turn, inputs, audience) -> paced.process(inputs, turn.timeMicros(), turn.state(), audience::publish);
   }
 
   private CandidateFilter filter(Schedule.Task task, Node.Sifting node) {

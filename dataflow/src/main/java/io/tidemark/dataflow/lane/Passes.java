@@ -74,7 +74,7 @@ final class Passes {
 
   private static Partitioner partitioner(Node node, Input input, int parts) {
     return switch (node) {
-      case Node.Grouping _, Node.Storing _, Node.Appending _, Node.Repeating _, Node.Expiring _ ->
+      case Node.Grouping _, Node.Storing _, Node.Appending _, Node.Repeating _, Node.Expanding _,  Node.Expiring _ ->
           Partitioner.byWholeKey(parts);
       default -> Wiring.byShardColumns(input, parts);
     };

@@ -72,7 +72,7 @@ final class Wiring {
     List<Schedule.Task> tasks = schedule.tasks();
     List<RelationId> ofTasks = tasks.stream().map(Schedule.Task::view).toList();
     List<RelationId> ofRoutes = schedule.routes().stream().map(Route::view).toList();
-    NodeRunners makers = new NodeRunners(schedule, errors, limits.fanOut());
+    NodeRunners makers = new NodeRunners(schedule, errors, limits.fanOut(), shardCount);
     runners = new Rack<>(budget, ofTasks, task -> makers.of(tasks.get(task)), _ -> {});
     senders = new Rack<>(budget, ofRoutes, this::newSender, _ -> {});
     sendingCombiners =

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.scratch;
 
+import io.tidemark.types.BytesVector;
+
 import io.tidemark.types.RelationId;
 
 /**
@@ -13,17 +15,34 @@ public final class Allowance {
   /** Output within this multiple of the input is bounded as the input is, and needs no budget. */
   private static final int FREE_GROWTH = 8;
 
+  /** How many times its bytes a row costs that also enters or leaves an ordered table. */
+  public static final int ORDERED_ROW_COST = 4;
+
+  /** One lane does all of a turn, and often stores its output too, while the epoch waits. */
+  private static final long MAX_TURN_BYTES = 8 << 20;
+
   private final FanOutBudget budget;
   private final RelationId view;
   private long freeBytes;
+ private long turnBytes;
 
   public Allowance(FanOutBudget budget, RelationId view) {
     this.budget = budget;
     this.view = view;
   }
 
+  /** Returns what some rows cost on their way. */
+  public static long bytesOf(BytesVector rows) {
+    long bytes = (long) ROW_OVERHEAD_BYTES * rows.size;
+    for (int row = 0; row < rows.size; row++) {
+      bytes += rows.lengths[row];
+    }
+    return bytes;
+  }
+
   public void beginTurn() {
-    freeBytes = 0;
+ freeBytes = 0;
+ turnBytes = MAX_TURN_BYTES;
   }
 
   public void countInput(long bytes) {
@@ -31,7 +50,7 @@ public final class Allowance {
   }
 
   public long available() {
-    return freeBytes + budget.available(view);
+    return freeBytes + Math.clamp(turnBytes, 0, budget.available(view));
   }
 
   public boolean isLeft() {
@@ -39,8 +58,12 @@ public final class Allowance {
   }
 
   public boolean tryPay(long bytes) {
-    boolean covered = bytes <= freeBytes || budget.trySpend(view, bytes - freeBytes);
-    freeBytes = covered ? Math.max(0, freeBytes - bytes) : freeBytes;
+    long excess = Math.max(0, bytes - freeBytes);
+    boolean covered = excess == 0 || (excess <= turnBytes && budget.trySpend(view, excess));
+    if (covered) {
+      turnBytes -= excess;
+      freeBytes -= bytes - excess;
+    }
     return covered;
   }
 
@@ -48,6 +71,7 @@ public final class Allowance {
   public boolean pay(long bytes) {
     if (bytes > freeBytes) {
       budget.spend(view, bytes - freeBytes);
+ turnBytes -= bytes - freeBytes;
     }
     freeBytes = Math.max(0, freeBytes - bytes);
     return isLeft();

@@ -15,8 +15,12 @@ public abstract sealed class Agenda permits RowAgenda, ChunkAgenda {
   final BytesVector keys = new BytesVector();
   final BytesVector values = new BytesVector();
 
+  /** Sorts before all times. Its value says how far the entries have been taken. */
+  final BytesVector progressKey = new BytesVector();
+
   Agenda(TableId table) {
     this.table = table;
+ progressKey.add(new byte[1]);
   }
 
   /** Adds changes that are due after now. */
@@ -31,6 +35,11 @@ public abstract sealed class Agenda permits RowAgenda, ChunkAgenda {
    */
   public abstract int takeDue(
       long nowMicros, ShardWriter state, BiPredicate<BytesVector, BytesVector> due);
+
+  /** Returns the time as of which a row that comes after {@link #takeDue} must be scheduled. */
+  public long clockOf(BytesVector rows, int row, long nowMicros) {
+    return nowMicros;
+  }
 
   /**
    * Fills the keys and values with the entries up to a time, until a page is answered with false.

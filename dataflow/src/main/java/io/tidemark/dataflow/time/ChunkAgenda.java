@@ -29,7 +29,7 @@ public final class ChunkAgenda extends Agenda {
 
   private final KeyTable seconds = new KeyTable();
   private final byte[] second = new byte[Long.BYTES];
-  private final BytesVector progressKey = new BytesVector();
+  
   private final BytesVector found = new BytesVector();
   private final BytesVector dueRows = new BytesVector();
   private final BytesVector dueCounts = new BytesVector();
@@ -40,7 +40,7 @@ public final class ChunkAgenda extends Agenda {
 
   public ChunkAgenda(TableId table) {
     super(table);
-    progressKey.add(new byte[1]);
+    
   }
 
   @Override

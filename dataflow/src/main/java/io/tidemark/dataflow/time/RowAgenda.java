@@ -1,5 +1,8 @@
 package io.tidemark.dataflow.time;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
@@ -9,7 +12,12 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import java.util.function.BiPredicate;
 
-/** Has a key for each time and row, so that retracting a row frees its entries at once. */
+/**
+ * Has a key for each time and row, so that retracting a row frees its entries at once.
+ *
+ * <p>While entries are overdue, one more key holds the last that was taken. The agenda's own clock
+ * then stands there, so that a retraction finds its row just as the output has it.
+ */
 public final class RowAgenda extends Agenda {
   private static final int PAGE_ROWS = 1024;
 
@@ -17,6 +25,7 @@ public final class RowAgenda extends Agenda {
   private final BytesVector scratch = new BytesVector();
   private int[] numbers = {};
   private long[] sums = {};
+  private byte @Nullable [] lastTaken;
 
   public RowAgenda(TableId table) {
     super(table);
@@ -53,25 +62,46 @@ public final class RowAgenda extends Agenda {
 
   @Override
   public int takeDue(long nowMicros, ShardWriter state, BiPredicate<BytesVector, BytesVector> due) {
-    // A retraction must find its row as it is now, so nothing can wait.
-    var _ =
-        forEachPage(
-            nowMicros,
-            PAGE_ROWS,
-            state,
-            () -> {
-              scratch.clear();
-              for (int row = 0; row < keys.size; row++) {
-                int start = Varints.skip(keys.data, keys.starts[row]);
-                scratch.add(keys.data, start, keys.starts[row] + keys.lengths[row] - start);
-              }
-              var _ = due.test(scratch, values);
-              for (int row = 0; row < keys.size; row++) {
-                values.setNull(row);
-              }
-              state.put(table, keys, values);
-              return true;
-            });
-    return 0;
+    scratch.clear();
+    state.get(table, progressKey, scratch);
+    boolean wasLevel = scratch.isNull(0);
+    boolean level = forEachPage(nowMicros, PAGE_ROWS, state, () -> takePage(state, due));
+    lastTaken = level ? null : keys.bytes(keys.size - 1);
+    if (!level || !wasLevel) {
+      scratch.clear();
+      if (lastTaken == null) {
+        scratch.addNull();
+      } else {
+        scratch.add(lastTaken);
+      }
+      state.put(table, progressKey, scratch);
+    }
+    return Boolean.compare(wasLevel, level);
+  }
+
+  private boolean takePage(ShardWriter state, BiPredicate<BytesVector, BytesVector> due) {
+    scratch.clear();
+    for (int row = 0; row < keys.size; row++) {
+      int start = Varints.skip(keys.data, keys.starts[row]);
+      scratch.add(keys.data, start, keys.starts[row] + keys.lengths[row] - start);
+    }
+    boolean goesOn = due.test(scratch, values);
+    for (int row = 0; row < keys.size; row++) {
+      values.setNull(row);
+    }
+    state.put(table, keys, values);
+    return goesOn;
+  }
+
+  @Override
+  public long clockOf(BytesVector rows, int row, long nowMicros) {
+    if (lastTaken == null) {
+      return nowMicros;
+    }
+    int start = rows.starts[row];
+    int order =
+        Arrays.compareUnsigned(
+            rows.data, start, start + rows.lengths[row], lastTaken, Varints.skip(lastTaken, 0), lastTaken.length);
+    return Varints.read(lastTaken, 0) - (order <= 0 ? 0 : 1);
   }
 }

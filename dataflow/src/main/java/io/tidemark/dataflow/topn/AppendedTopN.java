@@ -1,5 +1,8 @@
 package io.tidemark.dataflow.topn;
 
+import io.tidemark.dataflow.bytes.Slices;
+import org.jspecify.annotations.Nullable;
+
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
@@ -21,7 +24,7 @@ import java.util.function.Consumer;
  * most rows never reach it.
  */
 public final class AppendedTopN implements Operator {
-  private static final int NONE = -1;
+  private static final int NONE = Partitions.NONE;
 
   /** Contenders are sorted and cut when there are this many more than twice those last kept. */
   private static final int SLACK = 8;
@@ -30,9 +33,8 @@ public final class AppendedTopN implements Operator {
   private final long lastPlace;
   private final SortedFormat format;
   private final Standings standings;
-  private final KeyCodec partitionCodec;
-  private final BytesVector partitionKeys = new BytesVector();
-  private final KeyTable partitions = new KeyTable();
+  private final Partitions partitions;
+ private final @Nullable LongLists longLists;
   private final List<Integer> contenders = new ArrayList<>();
   private final BytesVector writtenRows = new BytesVector();
   private final BytesVector writtenCounts = new BytesVector();
@@ -43,13 +45,19 @@ public final class AppendedTopN implements Operator {
   private long[] counts = {};
   private int inputSize;
 
-  /** Creates an operator whose state is this ordered table. */
+  /** Creates an operator whose state is this ordered table, for partitions with few leaders. */
   public AppendedTopN(Rel.TopN topN, TableId table) {
+    this(topN, table, null);
+  }
+
+  /** Creates an operator that hands over the partitions with many leaders. */
+  public AppendedTopN(Rel.TopN topN, TableId table, @Nullable LongLists longLists) {
+    this.longLists = longLists;
     this.table = table;
     this.lastPlace = TopNOperator.lastPlace(topN);
     this.format = new SortedFormat(topN);
     this.standings = new Standings(topN, table, format);
-    this.partitionCodec = KeyCodec.of(topN.input().types(), topN.partition());
+    this.partitions = new Partitions(topN);
   }
 
   @Override
@@ -60,45 +68,30 @@ public final class AppendedTopN implements Operator {
       return;
     }
     rows = format.encode(input);
-    int[] earlierRows = new int[inputSize];
-    int[] lastRows = chainByPartition(input, earlierRows);
+    partitions.load(input);
+    counts = Scratch.atLeast(counts, inputSize);
+    for (int row = 0; row < inputSize; row++) {
+      counts[row] = input.weight(row);
+    }
     standings.clear();
     writtenRows.clear();
     writtenCounts.clear();
     for (int partition = 0; partition < partitions.size(); partition++) {
-      chooseContenders(lastRows[partition], earlierRows);
-      standings.tallyStored(state, partitions.keys().bytes(partition), -1, this::addLeader);
-      settle();
+      chooseContenders(partitions.last(partition));
+      if (standings.takeBackIfShort(partitions, partition, rows, longLists, state, this::addLeader)) {
+        settle();
+      }
     }
     state.put(table, writtenRows, writtenCounts);
     standings.emit(output);
   }
 
-  /** Links each row to the one before it in its partition, and returns each partition's last. */
-  private int[] chainByPartition(Batch input, int[] earlierRows) {
-    partitions.clear();
-    partitionKeys.clear();
-    partitionCodec.encode(input, partitionKeys);
-    int[] partitionOfRow = new int[inputSize];
-    partitions.intern(partitionKeys, partitionOfRow);
-    int[] lastRows = new int[partitions.size()];
-    Arrays.fill(lastRows, NONE);
-    counts = Scratch.atLeast(counts, inputSize);
-    for (int row = 0; row < inputSize; row++) {
-      counts[row] = input.weight(row);
-
-      earlierRows[row] = lastRows[partitionOfRow[row]];
-      lastRows[partitionOfRow[row]] = row;
-    }
-    return lastRows;
-  }
-
   /** Drops, mostly after one comparison, the new rows that other new rows already beat. */
-  private void chooseContenders(int lastRow, int[] earlierRows) {
+  private void chooseContenders(int lastRow) {
     contenders.clear();
     int bestLoser = NONE;
     int kept = 0;
-    for (int row = lastRow; row != NONE; row = earlierRows[row]) {
+    for (int row = lastRow; row != NONE; row = partitions.before(row)) {
       if (counts[row] > 0 && (bestLoser == NONE || compare(row, bestLoser) < 0)) {
         contenders.add(row);
         if (contenders.size() > 2 * kept + SLACK) {
@@ -107,7 +100,7 @@ public final class AppendedTopN implements Operator {
         }
       }
     }
-    for (int row = lastRow; row != NONE; row = earlierRows[row]) {
+    for (int row = lastRow; row != NONE; row = partitions.before(row)) {
       if (counts[row] < 0) {
         contenders.add(row);
       }
@@ -158,9 +151,6 @@ public final class AppendedTopN implements Operator {
   }
 
   private int compare(int a, int b) {
-    int aStart = rows.starts[a];
-    int bStart = rows.starts[b];
-    return Arrays.compareUnsigned(
-        rows.data, aStart, aStart + rows.lengths[a], rows.data, bStart, bStart + rows.lengths[b]);
+    return Slices.compare(rows, a, b);
   }
 }

@@ -10,21 +10,39 @@ final class Ranker {
   private final Rel.Ranking ranking;
   private final long lastPlace;
   private final SortedFormat format;
-  private byte @Nullable [] peerPrefix;
+  private byte[] peerPrefix;
   private long rowsSeen;
   private long place;
 
-  Ranker(Rel.Ranking ranking, long lastPlace, SortedFormat format) {
+  /** How far a ranking has come: its rows so far, the last one's place, and what ties with that. */
+  
+  record Position(long rowsSeen, long place, byte[] group) {
+    static final Position START = new Position(0, 0, new byte[0]);
+  }
+
+  Ranker(Rel.Ranking ranking, long lastPlace, SortedFormat format, Position start) {
     this.ranking = ranking;
     this.lastPlace = lastPlace;
     this.format = format;
+    rowsSeen = start.rowsSeen;
+    place = start.place;
+    peerPrefix = start.group;
+  }
+
+  Position position() {
+    return new Position(rowsSeen, place, peerPrefix);
+  }
+
+  /** Returns how the rows start that tie with the last one. */
+  byte[] group() {
+    return peerPrefix;
   }
 
   /** Returns the place of the first of the next row's copies. */
   long place(BytesVector rows, int row, long copies) {
     if (ranking == Rel.Ranking.ROW_NUMBER) {
       place = rowsSeen + 1;
-    } else if (!isPeer(rows, row)) {
+    } else if (rowsSeen == 0 || !isIn(peerPrefix, rows, row)) {
       peerPrefix = format.peerPrefix(rows, row);
       place = ranking == Rel.Ranking.RANK ? rowsSeen + 1 : place + 1;
     }
@@ -37,9 +55,8 @@ final class Ranker {
     return ranking == Rel.Ranking.ROW_NUMBER ? rowsSeen >= lastPlace : place > lastPlace;
   }
 
-  private boolean isPeer(BytesVector rows, int row) {
-    return peerPrefix != null
-        && rows.lengths[row] >= peerPrefix.length
-        && Words.equal(peerPrefix, 0, rows.data, rows.starts[row], peerPrefix.length);
+  static boolean isIn(byte[] group, BytesVector rows, int row) {
+    return rows.lengths[row] >= group.length
+        && Words.equal(group, 0, rows.data, rows.starts[row], group.length);
   }
 }

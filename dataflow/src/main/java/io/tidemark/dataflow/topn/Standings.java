@@ -1,5 +1,8 @@
 package io.tidemark.dataflow.topn;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Words;
@@ -32,6 +35,7 @@ final class Standings {
   private final BytesVector page = new BytesVector();
   private final BytesVector counts = new BytesVector();
   private byte[] placed = {};
+ private long[] places = {};
 
   Standings(Rel.TopN topN, TableId table, SortedFormat format) {
     this.topN = topN;
@@ -44,28 +48,82 @@ final class Standings {
     difference.clear();
   }
 
-  Ranker newRanker() {
-    return new Ranker(topN.ranking(), lastPlace, format);
+  /** Counts the distinct rows that have been tallied. */
+  int size() {
+    return difference.size();
   }
 
-  /** Tallies a partition's stored leaders with this sign, and shows each to the visitor. */
-  void tallyStored(ShardWriter state, byte[] partition, int sign, Visitor visitor) {
-    int pageRows = Math.clamp(lastPlace, 1, MAX_PAGE_ROWS);
+  Ranker newRanker() {
+    return newRanker(Ranker.Position.START);
+  }
+
+  Ranker newRanker(Ranker.Position start) {
+    return new Ranker(topN.ranking(), lastPlace, format, start);
+  }
+
+  /**
+   * Takes a partition's stored leaders out of the output, and shows each to the visitor. If there are
+   * many, the long lists get the partition's changes instead, and this returns false.
+   *
+   * @param encoded the rows of the partitions' batch
+   */
+  boolean takeBackIfShort(
+      Partitions partitions, int partition, BytesVector encoded, @Nullable LongLists lists, ShardWriter state, Visitor visitor) {
+    byte[] key = partitions.key(partition);
+    if (lists == null) {
+      return tallyStored(state, key, Integer.MAX_VALUE, -1, visitor);
+    }
+    if (!lists.has(key, state)) {
+      if (tallyStored(state, key, lists.maxShortRows(), -1, visitor)) {
+        return true;
+      }
+      lists.adoptShown(key, state);
+    }
+    for (int row = partitions.last(partition); row != Partitions.NONE; row = partitions.before(row)) {
+      lists.add(encoded, row, partitions.weight(row));
+    }
+    lists.apply(key, state);
+    return false;
+  }
+
+  /** Adds a partition's stored leaders to the output, or leaves that to the long lists. */
+  void show(byte[] partition, @Nullable LongLists lists, ShardWriter state) {
+    int maxRows = lists == null ? Integer.MAX_VALUE : lists.maxShortRows();
+    if (!tallyStored(state, partition, maxRows, 1, (_, _, _) -> {})) {
+      requireNonNull(lists).adoptHidden(partition, state);
+    }
+  }
+
+  /**
+   * Tallies a partition's stored leaders with this sign, and shows each to the visitor. If there are
+   * too many distinct ones it does neither, and returns false.
+   */
+  private boolean tallyStored(ShardWriter state, byte[] partition, int maxRows, int sign, Visitor visitor) {
     KeyRange range = KeyRange.prefixed(partition);
     Ranker ranker = newRanker();
-    byte[] after = null;
-    do {
-      page.clear();
-      counts.clear();
-      state.scan(table, range, after, pageRows, page, counts);
-      for (int row = 0; row < page.size && !ranker.isDone(); row++) {
-        long count = Counts.read(counts, row);
-        if (tally(ranker, page, row, count, sign)) {
-          visitor.accept(page, row, count);
-        }
+    page.clear();
+    counts.clear();
+    // A ranking with ties is done only once it has seen a loser.
+    int limit = Math.clamp(lastPlace, 1, MAX_PAGE_ROWS) + (topN.ranking() == Rel.Ranking.ROW_NUMBER ? 0 : 1);
+    int leaders = 0;
+    for (boolean more = true; more && !ranker.isDone(); limit = Math.min(2 * limit, MAX_PAGE_ROWS)) {
+      byte[] after = page.size == 0 ? null : page.bytes(page.size - 1);
+      more = state.scan(table, range, after, limit, page, counts) == limit;
+      places = Scratch.atLeast(places, page.size);
+      while (leaders < page.size && !ranker.isDone()) {
+        places[leaders] = ranker.place(page, leaders, Counts.read(counts, leaders));
+        leaders += places[leaders] <= lastPlace ? 1 : 0;
       }
-      after = page.size == pageRows ? page.bytes(pageRows - 1) : null;
-    } while (after != null && !ranker.isDone());
+      if (leaders > maxRows) {
+        return false;
+      }
+    }
+    for (int row = 0; row < leaders; row++) {
+      long count = Counts.read(counts, row);
+      tallyAt(places[row], page, row, count, sign);
+      visitor.accept(page, row, count);
+    }
+    return true;
   }
 
   /**
@@ -74,9 +132,13 @@ final class Standings {
    */
   boolean tally(Ranker ranker, BytesVector rows, int row, long count, int sign) {
     long place = ranker.place(rows, row, count);
-    if (place > lastPlace) {
-      return false;
+    if (place <= lastPlace && sign != 0) {
+      tallyAt(place, rows, row, count, sign);
     }
+    return place <= lastPlace;
+  }
+
+  private void tallyAt(long place, BytesVector rows, int row, long count, int sign) {
     long before = Math.max(place - 1, topN.offset());
     long last = Math.min(place + count - 1, lastPlace);
     if (topN.ranking() != Rel.Ranking.ROW_NUMBER) {
@@ -89,8 +151,7 @@ final class Standings {
       }
     } else if (before < last) {
       add(rows, row, place, sign * (last - before));
-    }
-    return true;
+ }
   }
 
   /** Tallies a partition's list of rows. */
@@ -112,7 +173,7 @@ final class Standings {
     difference.emit(format::decode, output);
   }
 
-  private void add(BytesVector rows, int row, long place, long weight) {
+  void add(BytesVector rows, int row, long place, long weight) {
     int length = rows.lengths[row];
     placed = Scratch.atLeast(placed, length + Varints.MAX_BYTES);
     System.arraycopy(rows.data, rows.starts[row], placed, 0, length);

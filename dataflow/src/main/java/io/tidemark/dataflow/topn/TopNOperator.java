@@ -1,5 +1,8 @@
 package io.tidemark.dataflow.topn;
 
+import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
+
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.plan.Rel;
@@ -26,18 +29,23 @@ public final class TopNOperator implements Operator {
   private final TableId table;
   private final Standings standings;
   private final SortedFormat format;
-  private final KeyCodec partitionCodec;
-  private final BytesVector partitionKeys = new BytesVector();
-  private final KeyTable partitions = new KeyTable();
+  private final Partitions partitions;
   private final Tally changes = new Tally();
+ private final @Nullable LongLists longLists;
 
-  /** Creates an operator whose state is this ordered table. */
+  /** Creates an operator whose state is this ordered table, for partitions with few leaders. */
   public TopNOperator(Rel.TopN topN, TableId table) {
+    this(topN, table, null);
+  }
+
+  /** Creates an operator that hands over the partitions with many leaders. */
+  public TopNOperator(Rel.TopN topN, TableId table, @Nullable LongLists longLists) {
+    this.longLists = longLists;
     this.topN = topN;
     this.table = table;
     this.format = new SortedFormat(topN);
     this.standings = new Standings(topN, table, format);
-    this.partitionCodec = KeyCodec.of(topN.input().types(), topN.partition());
+    this.partitions = new Partitions(topN);
   }
 
   /** Returns the order, from the partition on, in which only rows equal in every column tie. */
@@ -65,24 +73,20 @@ public final class TopNOperator implements Operator {
       return;
     }
     changes.clear();
-    partitions.clear();
-    partitionKeys.clear();
-    partitionCodec.encode(input, partitionKeys);
-    BytesVector encoded = format.encode(input);
-    for (int row = 0; row < input.size(); row++) {
-      changes.add(encoded, row, input.weight(row));
-      partitions.intern(partitionKeys.data, partitionKeys.starts[row], partitionKeys.lengths[row]);
-    }
     standings.clear();
-    tallyLeaders(state, -1);
-    changes.applyTo(table, state);
-    tallyLeaders(state, 1);
-    standings.emit(output);
-  }
-
-  private void tallyLeaders(ShardWriter state, int sign) {
+    partitions.load(input);
+    BytesVector encoded = format.encode(input);
+    BitSet shortOnes = new BitSet();
     for (int partition = 0; partition < partitions.size(); partition++) {
-      standings.tallyStored(state, partitions.keys().bytes(partition), sign, (_, _, _) -> {});
+      if (standings.takeBackIfShort(partitions, partition, encoded, longLists, state, (_, _, _) -> {})) {
+        shortOnes.set(partition);
+        for (int row = partitions.last(partition); row != Partitions.NONE; row = partitions.before(row)) {
+          changes.add(encoded, row, input.weight(row));
+        }
+      }
     }
+    changes.applyTo(table, state);
+    shortOnes.stream().forEach(partition -> standings.show(partitions.key(partition), longLists, state));
+    standings.emit(output);
   }
 }

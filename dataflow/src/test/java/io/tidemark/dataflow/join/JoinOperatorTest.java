@@ -1,5 +1,9 @@
 package io.tidemark.dataflow.join;
 
+import io.tidemark.dataflow.scratch.Lag;
+import java.util.function.Consumer;
+import io.tidemark.plan.ViewError;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.exchange.Records;
@@ -81,9 +85,8 @@ class JoinOperatorTest {
               new TableId(VIEW, 2, false),
               List.of(true, true),
               (pairs, row, _) -> failed.add(pairs, row));
-      operator =
-          new PacedJoin(
-              core, new TableId(VIEW, 4, false), budget, error -> backlogs += error.rows());
+      Consumer<ViewError> errors = error -> backlogs += error.rows();
+ operator = new PacedJoin(core, new TableId(VIEW, 4, false), new Lag(new TableId(VIEW, 5, false), errors), budget, 1, errors);
     }
 
     void changeTo(List<List<String>> newLeft, List<List<String>> newRight, Random random) {
@@ -113,7 +116,7 @@ class JoinOperatorTest {
     private void runEpoch(List<Batch> inputs) {
       budget.enter();
       operator.process(
-          inputs.stream().map(Run::encode).toList(),
+          inputs.stream().map(Run::encode).toList(), 0,
           state,
           batch -> {
             assertThat(batch.size()).isBetween(1, JoinOutput.BATCH_ROWS);

@@ -1,0 +1,59 @@
+package io.tidemark.coordinator.epochs;
+
+import java.util.Arrays;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.BuildProgress;
+import io.tidemark.protocol.CommittedEpoch;
+
+import java.util.List;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.types.RelationId;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.ViewError;
+import java.util.HashSet;
+import java.util.Set;
+import io.tidemark.plan.Catalog;
+
+/**
+ * What waits for the views that have a lasting backlog. A published view holds its sources, which
+ * shows as their staleness. One that is still building holds its replays, and only those sources
+ * that it has caught up with.
+ */
+record Backpressure(Set<RelationId> held) {
+  static Backpressure of(Catalog catalog, CommittedEpoch latest) {
+    Backpressure all = new Backpressure(new HashSet<>());
+    for (ViewError error : latest.errors()) {
+      if (error.holdsSources() && !catalog.suspended().containsKey(error.view())) {
+        catalog.find(error.view()).ifPresent(view -> all.hold(view, catalog, latest));
+      }
+    }
+    return all;
+  }
+
+  private void hold(Relation relation, Catalog catalog, CommittedEpoch latest) {
+    if (held.add(relation.id()) && relation instanceof Relation.View view) {
+      for (RelationId input : view.reads()) {
+        if (!replays(view, input, latest)) {
+          hold(catalog.get(input), catalog, latest);
+        }
+      }
+    }
+  }
+
+  private static boolean replays(Relation.View view, RelationId source, CommittedEpoch latest) {
+    BuildProgress build = latest.builds().get(view.id());
+    SourceProgress live = latest.sources().get(source);
+    long[] offsets = build == null ? null : build.offsets().get(source);
+    return offsets != null && live != null && !Arrays.equals(offsets, live.offsets());
+  }
+
+  boolean holds(RelationId source) {
+    return held.contains(source);
+  }
+
+  List<EpochPlan.Replay> slowed(List<EpochPlan.Replay> replays) {
+    return replays.stream()
+        .map(replay -> held.contains(replay.view()) ? new EpochPlan.Replay(replay.view(), replay.starts(), 0) : replay)
+        .toList();
+  }
+}

@@ -1,0 +1,134 @@
+package io.tidemark.dataflow.graph;
+
+import io.tidemark.types.SqlType;
+import java.util.List;
+import io.tidemark.dataflow.time.TimeCondition;
+import java.util.stream.IntStream;
+import io.tidemark.plan.SortKey;
+import io.tidemark.dataflow.pipeline.Exprs;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.dataflow.pipeline.Pipeline;
+import java.util.Objects;
+import io.tidemark.types.SqlException;
+import io.tidemark.expression.Evaluator;
+import java.util.stream.Stream;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import io.tidemark.types.RelationId;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * A join that only compares each row with one result of an aggregate, and shows nothing else of
+ * that. As a join it would pair all of a key's rows again whenever the result changes.
+ *
+ * @param rows the key, the value that is compared, and the other columns that are needed
+ * @param bounds the key and the bound
+ * @param order the key and the value, in the direction in which the rows that pass come last
+ * @param outputs over the columns of the rows
+ */
+record MovingBound(
+    Rel rows, Rel bounds, List<SortKey> order, boolean inclusive, List<Expr> outputs) {
+  private static final Set<String> COMPARISONS = Set.of("<", "<=", ">", ">=");
+
+  /** Tells in which columns the rows of a view differ, if it is known. */
+  interface ViewKeys {
+    @Nullable List<Integer> of(RelationId relation);
+  }
+
+  static Optional<MovingBound> of(Rel rel, ViewKeys views) {
+    if (!(rel instanceof Rel.Project(Rel below, List<Expr> outputs))
+        || !((below instanceof Rel.Filter filter ? filter.input() : below) instanceof Rel.Join join)) {
+      return Optional.empty();
+    }
+    List<Expr> terms =
+        Stream.of(join.condition(), below instanceof Rel.Filter filter ? filter.condition() : null)
+            .filter(Objects::nonNull)
+            .toList();
+    List<Integer> groupKey = groupKeyOf(join.right(), views);
+    int width = join.left().types().size();
+    boolean padsWithNulls = join.kind() == Rel.JoinKind.LEFT && join.condition() == null;
+    if (!(join.kind() == Rel.JoinKind.INNER || padsWithNulls)
+        || groupKey == null
+        || !join.rightKeys().containsAll(groupKey)
+        || Exprs.columnsRead(outputs).length() > width
+        || terms.size() != 1
+        || !(terms.getFirst() instanceof Expr.Call(String comparison, List<Expr> sides, SqlType _))
+        || !COMPARISONS.contains(comparison)
+        || TimeCondition.mentionsNow(terms.getFirst())
+        || AggregateJoinRewrite.apply(join).isPresent()) {
+      return Optional.empty();
+    }
+    boolean swapped = Exprs.columnsRead(List.of(sides.getFirst())).length() > width;
+    Expr value = sides.get(swapped ? 1 : 0);
+    Expr bound = sides.get(swapped ? 0 : 1);
+    if (Exprs.columnsRead(List.of(value)).length() > width
+        || Exprs.columnsRead(List.of(bound)).nextSetBit(0) < width
+        || value.type().kind() != bound.type().kind()
+        || (padsWithNulls && !isNullWithoutMatch(bound, join))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        split(join, value, bound, comparison.startsWith("<") != swapped, comparison.endsWith("="), outputs));
+  }
+
+  private static MovingBound split(
+      Rel.Join join, Expr value, Expr bound, boolean below, boolean inclusive, List<Expr> outputs) {
+    List<Expr> left = Exprs.columnsOf(join.left().types());
+    List<Expr> right = Exprs.columnsOf(join.right().types());
+    List<Expr> sent = new ArrayList<>(join.leftKeys().stream().map(left::get).toList());
+    sent.add(value);
+    int keyCount = join.leftKeys().size();
+    List<Expr> places = new ArrayList<>(left);
+    Exprs.columnsRead(outputs).stream()
+        .forEach(column -> {
+          if (!sent.contains(left.get(column))) {
+            sent.add(left.get(column));
+          }
+          places.set(column, new Expr.ColumnRef(sent.indexOf(left.get(column)), left.get(column).type()));
+        });
+    List<Expr> limits = new ArrayList<>(join.rightKeys().stream().map(right::get).toList());
+    limits.add(bound.substitute(Stream.concat(left.stream(), right.stream()).toList()));
+    List<SortKey> order = new ArrayList<>(SortKey.ascending(IntStream.range(0, keyCount).boxed().toList()));
+    order.add(new SortKey(keyCount, below, false));
+    int firstNotNull = join.nullsMatch() ? keyCount : 0;
+    return new MovingBound(
+        withoutNulls(new Rel.Project(join.left(), List.copyOf(sent)), firstNotNull, keyCount),
+        withoutNulls(new Rel.Project(join.right(), List.copyOf(limits)), firstNotNull, keyCount),
+        List.copyOf(order),
+        inclusive,
+        Exprs.substitute(outputs, places));
+  }
+
+  private static Rel withoutNulls(Rel input, int firstColumn, int lastColumn) {
+    List<Expr> terms =
+        Exprs.columnsOf(input.types()).subList(firstColumn, lastColumn + 1).stream()
+            .map(column -> Exprs.predicate("is not null", column))
+            .toList();
+    return new Rel.Filter(input, Exprs.and(terms).orElseThrow());
+  }
+
+  private static boolean isNullWithoutMatch(Expr bound, Rel.Join join) {
+    try {
+      return Evaluator.valueOf(bound.substitute(join.types().stream().map(Exprs::nullOf).toList()))
+          .isNull(0);
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  /** Returns the columns that tell apart the groups of an aggregate or a view, if it is one. */
+  private static @Nullable List<Integer> groupKeyOf(Rel rel, ViewKeys views) {
+    return switch (rel) {
+      case Rel.Aggregate aggregate -> IntStream.range(0, aggregate.keys().size()).boxed().toList();
+      case Rel.Scan scan -> views.of(scan.relation());
+      case Rel.Filter filter -> groupKeyOf(filter.input(), views);
+      case Rel.Project(Rel input, List<Expr> outputs) ->
+          new Traits(new Placement.Scattered(), groupKeyOf(input, views), true)
+              .after(Pipeline.identity(input.types()).project(outputs))
+              .uniqueKey();
+      default -> null;
+    };
+  }
+}

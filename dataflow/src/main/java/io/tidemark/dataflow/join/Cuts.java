@@ -1,0 +1,86 @@
+package io.tidemark.dataflow.join;
+
+import java.util.List;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.types.BytesVector;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.nio.ByteBuffer;
+import io.tidemark.storage.KeyRange;
+
+/**
+ * Which of one key's ordered rows a {@link BoundFilter} has passed on, and which it should. Each is
+ * a set of cuts, and has the rows with an odd number of cuts at or before them.
+ */
+final class Cuts {
+  private final NavigableSet<byte[]> passed = new TreeSet<>(Arrays::compareUnsigned);
+  private final NavigableSet<byte[]> wanted = new TreeSet<>(Arrays::compareUnsigned);
+
+  /** Reads a stored value, in which each cut is whether it is wanted, its length and its bytes. */
+  static Cuts decode(BytesVector values, int row) {
+    Cuts cuts = new Cuts();
+    ByteBuffer in = ByteBuffer.wrap(values.isNull(row) ? new byte[0] : values.bytes(row));
+    while (in.hasRemaining()) {
+      boolean isWanted = in.get() != 0;
+      byte[] cut = new byte[in.getInt()];
+      in.get(cut);
+      (isWanted ? cuts.wanted : cuts.passed).add(cut);
+    }
+    return cuts;
+  }
+
+  void appendTo(BytesVector values) {
+    int length = 0;
+    for (NavigableSet<byte[]> cuts : List.of(passed, wanted)) {
+      length += cuts.stream().mapToInt(cut -> 1 + Integer.BYTES + cut.length).sum();
+    }
+    ByteBuffer out = ByteBuffer.allocate(length);
+    passed.forEach(cut -> out.put((byte) 0).putInt(cut.length).put(cut));
+    wanted.forEach(cut -> out.put((byte) 1).putInt(cut.length).put(cut));
+    if (length == 0) {
+      values.addNull();
+    } else {
+      values.add(out.array());
+    }
+  }
+
+  /** Wants the rows from a cut on, or with null none. */
+  void want(byte @Nullable [] cut) {
+    wanted.clear();
+    if (cut != null) {
+      wanted.add(cut);
+    }
+  }
+
+  boolean hasPassed(byte[] row) {
+    boolean odd = false;
+    for (byte[] cut : passed) {
+      odd ^= Arrays.compareUnsigned(cut, row) <= 0;
+    }
+    return odd;
+  }
+
+  /** Returns the first range in which the two sets differ, or null if they are equal. */
+  @Nullable KeyRange firstDifference() {
+    NavigableSet<byte[]> differing = new TreeSet<>(passed);
+    wanted.forEach(cut -> toggle(differing, cut));
+    return differing.isEmpty()
+        ? null
+        : new KeyRange(differing.first(), differing.higher(differing.first()));
+  }
+
+  /** Notes that the rows of a range have been passed on, or taken back. */
+  void flip(byte[] from, byte @Nullable [] to) {
+    toggle(passed, from);
+    if (to != null) {
+      toggle(passed, to);
+    }
+  }
+
+  private static void toggle(NavigableSet<byte[]> cuts, byte[] cut) {
+    if (!cuts.remove(cut)) {
+      cuts.add(cut);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.tidemark.dataflow.join;
+
+import io.tidemark.types.SqlType;
+import java.util.List;
+import io.tidemark.dataflow.scratch.Allowance;
+import java.util.function.Consumer;
+import io.tidemark.types.Batch;
+import io.tidemark.storage.TableId;
+import java.util.stream.Stream;
+import io.tidemark.expression.Evaluator;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.types.Vector;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Expr;
+import io.tidemark.dataflow.exchange.Records;
+
+/**
+ * A cross join with many constant rows, as a hopping window with many steps has. Equal rows are
+ * added up before they are copied, and what is too much for one epoch waits in a {@link Backlog}.
+ */
+public final class Expansion {
+  private final Changes changes;
+  private final Backlog backlog;
+  private final Allowance allowance;
+  private final int width;
+  private final int copies;
+  private final Vector[] constants;
+  private final Vector[] columns;
+  private final int[] rowOf = new int[JoinOutput.BATCH_ROWS];
+  private final int[] constantOf = new int[JoinOutput.BATCH_ROWS];
+  private final long[] weights = new long[JoinOutput.BATCH_ROWS];
+
+  /** Creates a join whose output has the input's columns and then the constants. */
+  public Expansion(
+      List<SqlType> inputTypes, Rel.Values values, TableId backlog, Allowance allowance) {
+    this.backlog = new Backlog(backlog);
+    this.allowance = allowance;
+    changes = new Changes(inputTypes, List.of(), true);
+    width = inputTypes.size();
+    copies = values.rows().size();
+    constants = Batch.vectorsOf(values.types());
+    for (List<Expr> row : values.rows()) {
+      for (int column = 0; column < constants.length; column++) {
+        constants[column].addFrom(Evaluator.valueOf(row.get(column)), 0);
+      }
+    }
+    columns = Batch.vectorsOf(Stream.concat(inputTypes.stream(), values.types().stream()).toList());
+  }
+
+  /** Takes an epoch's changes, and returns whether some are left for later. */
+  public boolean process(Records input, ShardWriter state, Consumer<Batch> output) {
+    allowance.beginTurn();
+    backlog.load(state);
+    changes.load(input);
+    allowance.countInput(Allowance.bytesOf(changes.rows()));
+    if (backlog.isEmpty() && allowance.tryPay(outputBytes())) {
+      expand(output);
+      return false;
+    }
+    backlog.add(0, changes, state);
+    while (!backlog.isEmpty() && allowance.isLeft()) {
+      changes.load(backlog.peek(state).changes());
+      allowance.pay(outputBytes());
+      expand(output);
+      backlog.remove(state);
+    }
+    backlog.save(state);
+    return !backlog.isEmpty();
+  }
+
+  private long outputBytes() {
+    return copies * Allowance.bytesOf(changes.rows());
+  }
+
+  private void expand(Consumer<Batch> output) {
+    int count = 0;
+    for (int row = 0; row < changes.size(); row++) {
+      for (int constant = 0; constant < copies; constant++) {
+        rowOf[count] = row;
+        constantOf[count] = constant;
+        weights[count] = changes.weights[row];
+        if (++count == JoinOutput.BATCH_ROWS) {
+          send(count, output);
+          count = 0;
+        }
+      }
+    }
+    if (count > 0) {
+      send(count, output);
+    }
+  }
+
+  private void send(int count, Consumer<Batch> output) {
+    for (int column = 0; column < columns.length; column++) {
+      if (column < width) {
+        columns[column].select(changes.columns()[column], rowOf, count);
+      } else {
+        columns[column].select(constants[column - width], constantOf, count);
+      }
+    }
+    output.accept(new Batch(columns, count, weights));
+  }
+}

@@ -1,0 +1,71 @@
+package io.tidemark.dataflow.scratch;
+
+import io.tidemark.types.Timestamps;
+import io.tidemark.storage.TableId;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.types.BytesVector;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.plan.ViewError;
+import io.tidemark.dataflow.bytes.Counts;
+import java.util.function.Consumer;
+
+/**
+ * Tells the coordinator that an operator has put off work in a shard. At first that only makes
+ * reads of its view wait. If it lasts, the view's sources wait too, so that the work stops growing.
+ *
+ * <p>While there is such work, a table holds twice the time since when, plus one once the sources
+ * wait.
+ */
+public final class Lag {
+  private static final long PATIENCE_MICROS = Timestamps.MICROS_PER_SECOND;
+
+  private final TableId table;
+  private final Consumer<ViewError> errors;
+
+  public Lag(TableId table, Consumer<ViewError> errors) {
+    this.table = table;
+    this.errors = errors;
+  }
+
+  public static boolean exists(TableId table, ShardReader state) {
+    return read(table, state) != 0;
+  }
+
+  /** Ends a turn of an operator that has no other record of being behind. */
+  public void note(boolean isBehind, long nowMicros, ShardWriter state) {
+    note(exists(table, state), isBehind, nowMicros, state);
+  }
+
+  /** Ends a turn. */
+  public void note(boolean wasBehind, boolean isBehind, long nowMicros, ShardWriter state) {
+    if (!wasBehind && !isBehind) {
+      return;
+    }
+    long before = read(table, state);
+    long since = before == 0 ? Math.max(1, nowMicros) : before >> 1;
+    long after = isBehind ? 2 * since + (nowMicros - since >= PATIENCE_MICROS ? 1 : 0) : 0;
+    if (after != before) {
+      BytesVector value = new BytesVector();
+      Counts.append(value, after);
+      state.put(table, key(), value);
+    }
+    if (wasBehind != isBehind) {
+      errors.accept(ViewError.bursts(table.relation(), isBehind ? 1 : -1));
+    }
+    if ((after & 1) != (before & 1)) {
+      errors.accept(ViewError.overloads(table.relation(), (after & 1) - (before & 1)));
+    }
+  }
+
+  private static long read(TableId table, ShardReader state) {
+    BytesVector value = new BytesVector();
+    state.get(table, key(), value);
+    return Counts.read(value, 0);
+  }
+
+  private static BytesVector key() {
+    BytesVector key = new BytesVector();
+    key.addWritten(0);
+    return key;
+  }
+}

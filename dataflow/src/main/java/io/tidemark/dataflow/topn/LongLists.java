@@ -1,0 +1,393 @@
+package io.tidemark.dataflow.topn;
+
+import java.util.List;
+import io.tidemark.dataflow.bytes.Slices;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.dataflow.scratch.Allowance;
+import java.util.function.Consumer;
+import io.tidemark.types.Batch;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.TableId;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.plan.Rel;
+import io.tidemark.types.BytesVector;
+import io.tidemark.dataflow.bytes.Counts;
+
+/**
+ * Ranks the partitions that have too many leaders to read them all at each change, such as a
+ * million ties. Their leaders are summed up in {@link Segment}s, and rows after the last segment are
+ * not in the output.
+ *
+ * <p>A change touches only its own segment. Then the summaries tell which other segments' output is
+ * out of date, and those are put right for as long as the allowance lasts.
+ */
+public final class LongLists {
+  /** A change may read its whole segment, and each turn reads all summaries. */
+  public static final int SEGMENT_ROWS = 256;
+
+  private final Rel.TopN topN;
+  private final long lastPlace;
+  private final TableId rows;
+  private final SegmentTable segments;
+  private final boolean forgetsLosers;
+  private final int segmentRows;
+  private final Allowance allowance;
+  private final Standings standings;
+  private final BytesVector page = new BytesVector();
+  private final BytesVector counts = new BytesVector();
+  private final Tally changes = new Tally();
+  private boolean anyLong;
+  private Consumer<Batch> output = _ -> {};
+
+  /**
+   * Creates the lists of an ordered table of rows, whose segments are in another ordered table.
+   *
+   * @param forgetsLosers whether a row that has lost its place cannot win it back
+   */
+  public LongLists(
+      Rel.TopN topN,
+      TableId rows,
+      TableId segments,
+      boolean forgetsLosers,
+      int segmentRows,
+      Allowance allowance) {
+    this.topN = topN;
+    this.rows = rows;
+    this.segments = new SegmentTable(segments, topN.ranking());
+    this.forgetsLosers = forgetsLosers;
+    this.allowance = allowance;
+    this.segmentRows = segmentRows;
+    lastPlace = TopNOperator.lastPlace(topN);
+    standings = new Standings(topN, rows, new SortedFormat(topN));
+  }
+
+  /** Returns how many distinct leaders a partition may have without being long. */
+  int maxShortRows() {
+    return 4 * segmentRows;
+  }
+
+  /** Starts a turn, which {@link #finish} ends. */
+  public void begin(ShardWriter state, Consumer<Batch> consumer) {
+    output = consumer;
+    allowance.beginTurn();
+    standings.clear();
+    anyLong = segments.hasAnyLong(state);
+  }
+
+  /** Puts right what the allowance covers, and returns whether anything is left. */
+  public boolean finish(ShardWriter state) {
+    byte[] partition;
+    while ((partition = anyLong ? segments.firstUnfinished(state) : null) != null
+        && update(partition, state)) {
+      segments.setUnfinished(partition, false, state);
+    }
+    flush();
+    return partition != null;
+  }
+
+  boolean has(byte[] partition, ShardWriter state) {
+    return anyLong && segments.isLong(partition, state);
+  }
+
+  /** Takes over a partition whose leaders are all in the output. */
+  void adoptShown(byte[] partition, ShardWriter state) {
+    adoptHidden(partition, state);
+    extend(partition, new ArrayList<>(), Ranker.Position.START, Ranker.Position.START, 0, state);
+  }
+
+  /** Takes over a partition that has no rows in the output. */
+  void adoptHidden(byte[] partition, ShardWriter state) {
+    anyLong = true;
+    segments.setLong(partition, true, state);
+    segments.setUnfinished(partition, true, state);
+  }
+
+  /** Notes a change for the next {@link #apply}. */
+  void add(BytesVector from, int row, long weight) {
+    changes.add(from, row, weight);
+    allowance.countInput(from.lengths[row] + Allowance.ROW_OVERHEAD_BYTES);
+  }
+
+  /** Stores the changes that were added, which are all of one partition. */
+  void apply(byte[] partition, ShardWriter state) {
+    BytesVector strings = changes.strings();
+    int[] sorted =
+        IntStream.range(0, changes.size())
+            .filter(change -> changes.weight(change) != 0)
+            .boxed()
+            .sorted((a, b) -> Slices.compare(strings, a, b))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    int from = 0;
+    byte[] after = null;
+    Ranker.Position end = Ranker.Position.START;
+    for (Segment segment : segments.load(partition, state)) {
+      end = segment.after(end);
+      int to = from;
+      while (to < sorted.length && Slices.compare(strings, sorted[to], segment.lastKey) <= 0) {
+        to++;
+      }
+      if (to > from) {
+        change(partition, after, segment, edits(Arrays.copyOfRange(sorted, from, to), state), state);
+      }
+      from = to;
+      after = segment.lastKey;
+    }
+    Ranker.Position covered = end;
+    int[] tail =
+        Arrays.stream(sorted, from, sorted.length)
+            .filter(change ->
+                !forgetsLosers
+                    || standings.newRanker(covered).place(strings, change, 1) <= lastPlace)
+            .toArray();
+    edits(tail, state).store(rows, state);
+    segments.setUnfinished(partition, true, state);
+    changes.clear();
+  }
+
+  /** Some rows with their new counts, and by how much those differ from the stored ones. */
+  private record Edits(
+      BytesVector keys, BytesVector counts, long[] differences, int moreRows) {
+    void store(TableId table, ShardWriter state) {
+      state.put(table, keys, counts);
+    }
+  }
+
+  private Edits edits(int[] chosen, ShardWriter state) {
+    BytesVector keys = new BytesVector();
+    keys.gather(changes.strings(), chosen, chosen.length);
+    counts.clear();
+    state.get(rows, keys, counts);
+    BytesVector sums = new BytesVector();
+    long[] differences = new long[chosen.length];
+    int moreRows = 0;
+    for (int i = 0; i < chosen.length; i++) {
+      long before = Counts.read(counts, i);
+      long weight = changes.weight(chosen[i]);
+      long after = forgetsLosers ? Math.max(0, before + weight) : Counts.sum(before, weight, rows);
+      Counts.append(sums, after);
+      differences[i] = after - before;
+      moreRows += Long.signum(after) - Long.signum(before);
+    }
+    return new Edits(keys, sums, differences, moreRows);
+  }
+
+  private void change(
+      byte[] partition, byte @Nullable [] after, Segment segment, Edits edits, ShardWriter state) {
+    long moreCopies = Arrays.stream(edits.differences).sum();
+    long first = segment.firstPlace(segment.shown);
+    long last =
+        segment.lastPlace(segment.shown)
+            + (topN.ranking() == Rel.Ranking.ROW_NUMBER ? Math.max(0, moreCopies) : 0);
+    boolean hidden = isHidden(first, last);
+    if (!IntStream.range(0, edits.keys.size).allMatch(row -> segment.absorbs(edits.keys, row))
+        || !(hidden || topN.ranking() != Rel.Ranking.ROW_NUMBER || showsNoPlaces(first, last))) {
+      read(partition, after, segment, segment.shown, -1, state);
+      edits.store(rows, state);
+      summarize(partition, after, segment, 1, state);
+      return;
+    }
+    for (int row = 0; !hidden && row < edits.keys.size; row++) {
+      standings.add(edits.keys, row, first, edits.differences[row]);
+    }
+    edits.store(rows, state);
+    segment.resize(edits.moreRows, moreCopies);
+    if (segment.distinctRows > 2 * segmentRows) {
+      summarize(partition, after, segment, 0, state);
+    } else {
+      segments.save(segment, state);
+    }
+    flushIfFull();
+  }
+
+  private boolean isHidden(long first, long last) {
+    return first > lastPlace || last <= topN.offset();
+  }
+
+  private boolean showsNoPlaces(long first, long last) {
+    return !topN.emitsPlace() && first > topN.offset() && last <= lastPlace;
+  }
+
+  /** Reads a segment's rows into the page, and tallies them as of a position. */
+  private void read(
+      byte[] partition,
+      byte @Nullable [] after,
+      Segment segment,
+      Ranker.Position start,
+      int sign,
+      ShardWriter state) {
+    KeyRange range =
+        new KeyRange(partition, Arrays.copyOf(segment.lastKey, segment.lastKey.length + 1));
+    page.clear();
+    counts.clear();
+    int limit = 2 * segmentRows + 1;
+    for (byte[] from = after; state.scan(rows, range, from, limit, page, counts) == limit; ) {
+      from = page.bytes(page.size - 1);
+    }
+    Ranker ranker = standings.newRanker(start);
+    for (int row = 0; sign != 0 && row < page.size; row++) {
+      standings.tally(ranker, page, row, Counts.read(counts, row), sign);
+    }
+  }
+
+  /** Makes a segment's summary anew, and splits it if it has grown large. */
+  private void summarize(
+      byte[] partition, byte @Nullable [] after, Segment old, int sign, ShardWriter state) {
+    read(partition, after, old, old.shown, sign, state);
+    Ranker ranker = standings.newRanker(old.shown);
+    Segment piece = new Segment(topN.ranking(), old.shown, old.lastKey);
+    for (int row = 0; row < page.size; row++) {
+      if (piece.distinctRows == segmentRows && page.size - row >= segmentRows) {
+        piece.lastKey = page.bytes(row - 1);
+        segments.save(piece, state);
+        piece = new Segment(topN.ranking(), ranker.position(), old.lastKey);
+      }
+      long count = Counts.read(counts, row);
+      var _ = ranker.place(page, row, count);
+      piece.append(ranker, count);
+    }
+    segments.save(piece, state);
+    flushIfFull();
+  }
+
+  /** Brings a partition's output up to date, unless the allowance ends first. */
+  private boolean update(byte[] partition, ShardWriter state) {
+    List<Segment> kept = new ArrayList<>();
+    Ranker.Position lastStart = Ranker.Position.START;
+    Ranker.Position start = Ranker.Position.START;
+    byte[] after = null;
+    for (Segment segment : segments.load(partition, state)) {
+      if (!looksTheSame(segment, start)) {
+        // The readers of a top-N with one place rely on never seeing two rows.
+        if (!allowance.isLeft() && (topN.limit() > 1 || topN.ranking() != Rel.Ranking.ROW_NUMBER)) {
+          return false;
+        }
+        read(partition, after, segment, segment.shown, -1, state);
+        read(partition, after, segment, start, 1, state);
+        segment.shown = start;
+        segments.save(segment, state);
+        payForPage();
+      }
+      kept.add(segment);
+      after = segment.lastKey;
+      start = segment.after(start);
+    }
+    start = Ranker.Position.START;
+    int leading = 0;
+    for (; leading < kept.size() && kept.get(leading).firstPlace(start) <= lastPlace; leading++) {
+      lastStart = start;
+      start = kept.get(leading).after(start);
+    }
+    kept.subList(leading, kept.size()).forEach(segment -> segments.delete(segment, state));
+    kept.subList(leading, kept.size()).clear();
+    if (!extend(partition, kept, lastStart, start, 1, state)
+        || (forgetsLosers && !forgetTail(partition, kept, state))) {
+      return false;
+    }
+    if (kept.stream().mapToLong(segment -> segment.distinctRows).sum() <= maxShortRows() / 2) {
+      kept.forEach(segment -> segments.delete(segment, state));
+      segments.setLong(partition, false, state);
+    }
+    return true;
+  }
+
+  private boolean looksTheSame(Segment segment, Ranker.Position start) {
+    long oldFirst = segment.firstPlace(segment.shown);
+    long oldLast = segment.lastPlace(segment.shown);
+    long first = segment.firstPlace(start);
+    long last = segment.lastPlace(start);
+    return (oldFirst == first && oldLast == last)
+        || (isHidden(oldFirst, oldLast) && isHidden(first, last))
+        || (showsNoPlaces(oldFirst, oldLast) && showsNoPlaces(first, last));
+  }
+
+  /**
+   * Covers the leaders after the last segment, and returns whether it has reached their end.
+   *
+   * @param lastStart the position before the last segment
+   * @param sign 1 to add them to the output, or 0 if they are there, which needs no allowance
+   */
+  private boolean extend(
+      byte[] partition,
+      List<Segment> covered,
+      Ranker.Position lastStart,
+      Ranker.Position end,
+      int sign,
+      ShardWriter state) {
+    Ranker ranker = standings.newRanker(end);
+    if (!covered.isEmpty()) {
+      covered.getLast().shown = lastStart;
+    }
+    for (int limit = 1; !ranker.isDone(); limit = segmentRows) {
+      if (limit > 1 && sign != 0 && !allowance.isLeft()) {
+        return false;
+      }
+      Ranker.Position start = ranker.position();
+      readTail(partition, covered, limit, state);
+      Segment open =
+          covered.isEmpty() || covered.getLast().distinctRows >= segmentRows
+              ? new Segment(topN.ranking(), start, partition)
+              : covered.getLast();
+      boolean isNew = open.distinctRows == 0;
+      int taken = 0;
+      while (taken < page.size
+          && standings.tally(ranker, page, taken, Counts.read(counts, taken), sign)) {
+        open.append(ranker, Counts.read(counts, taken++));
+      }
+      if (taken > 0) {
+        if (isNew) {
+          covered.add(open);
+        } else {
+          segments.delete(open, state);
+        }
+        open.lastKey = page.bytes(taken - 1);
+        segments.save(open, state);
+      }
+      if (sign != 0) {
+        payForPage();
+      }
+      if (taken < limit) {
+        break;
+      }
+    }
+    return true;
+  }
+
+  private boolean forgetTail(byte[] partition, List<Segment> covered, ShardWriter state) {
+    do {
+      readTail(partition, covered, segmentRows, state);
+      for (int row = 0; row < page.size; row++) {
+        counts.setNull(row);
+      }
+      state.put(rows, page, counts);
+      payForPage();
+    } while (page.size == segmentRows && allowance.isLeft());
+    return page.size < segmentRows;
+  }
+
+  private void readTail(byte[] partition, List<Segment> covered, int limit, ShardWriter state) {
+    page.clear();
+    counts.clear();
+    byte[] after = covered.isEmpty() ? null : covered.getLast().lastKey;
+    state.scan(rows, KeyRange.prefixed(partition), after, limit, page, counts);
+  }
+
+  private void payForPage() {
+    allowance.pay(2 * Allowance.bytesOf(page));
+    flushIfFull();
+  }
+
+  private void flushIfFull() {
+    if (standings.size() >= Tally.BATCH_ROWS) {
+      flush();
+    }
+  }
+
+  private void flush() {
+    standings.emit(output);
+    standings.clear();
+  }
+}
