@@ -7,7 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A statement of examples/nexmark.
+ * A statement of one of the folders in examples/.
  *
  * @param body a source's columns in brackets, or a view's query
  */
@@ -17,12 +17,12 @@ record Definition(String name, String body, String statement) {
   private static final Pattern VIEW =
       Pattern.compile("CREATE MATERIALIZED VIEW (\\w+) AS\\s(.*)", Pattern.DOTALL);
 
-  static List<Definition> sources(String brokers) {
-    return parse(SOURCE, Scripts.of("examples/nexmark/sources.sql", brokers));
+  static List<Definition> sources(String folder, String brokers) {
+    return parse(SOURCE, Scripts.of("examples/" + folder + "/sources.sql", brokers));
   }
 
-  static List<Definition> views() {
-    return parse(VIEW, Scripts.of("examples/nexmark/views.sql", ""));
+  static List<Definition> views(String folder) {
+    return parse(VIEW, Scripts.of("examples/" + folder + "/views.sql", ""));
   }
 
   boolean reads(Definition source) {

@@ -57,6 +57,9 @@ public final class NexmarkCommand implements Callable<Integer> {
   @Option(names = "--flink", description = "Then runs the queries on Flink SQL.")
   private boolean withFlink;
 
+  @Option(names = "--fleet", description = "Runs the pipelines of examples/fleet instead.")
+  private boolean fleet;
+
   @Mixin private Tuning.Options tunings = new Tuning.Options();
   @Mixin private TestbedOptions where = new TestbedOptions();
   @Spec private @Nullable CommandSpec spec;
@@ -64,7 +67,8 @@ public final class NexmarkCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     require(rate <= Auctions.MAX_RATE, "--rate can be at most " + Auctions.MAX_RATE);
-    List<Definition> views = chosenViews();
+    require(!(fleet && withFlink), "--fleet has no job for Flink");
+ List<Definition> views = chosenViews();
     Duration warmup = Duration.ofSeconds(warmupSeconds);
     if (withFlink) {
       Flink.build();
@@ -72,8 +76,8 @@ public final class NexmarkCommand implements Callable<Integer> {
     try (Testbed testbed = new Testbed(where)) {
       System.out.printf("Seed %d; logs in %s%n", seed, testbed.dir());
       testbed.start();
-      NexmarkRun run = new NexmarkRun(testbed, warmup);
-      run.measure(new Auctions(seed, rate).tables(events), views);
+      NexmarkRun run = new NexmarkRun(testbed, folder(), warmup);
+      run.measure(fleet ? new Fleet(seed, rate).tables(events) : new Auctions(seed, rate).tables(events), views);
       if (withFlink) {
         testbed.stopCluster();
         NexmarkOnFlink.compare(new Flink(testbed, warmup), tunings, run.efforts());
@@ -82,8 +86,12 @@ public final class NexmarkCommand implements Callable<Integer> {
     }
   }
 
-  private List<Definition> chosenViews() {
-    List<Definition> all = Definition.views();
+  private String folder() {
+ return fleet ? "fleet" : "nexmark";
+ }
+
+ private List<Definition> chosenViews() {
+    List<Definition> all = Definition.views(folder());
     List<String> known = all.stream().map(Definition::name).toList();
     require(known.containsAll(names), "--queries takes " + String.join(",", known));
     return all.stream().filter(view -> names.isEmpty() || names.contains(view.name())).toList();

@@ -26,10 +26,10 @@ final class NexmarkRun {
   private final Map<String, Effort> efforts = new LinkedHashMap<>();
   private boolean allRight = true;
 
-  NexmarkRun(Testbed testbed, Duration warmup) {
+  NexmarkRun(Testbed testbed, String folder, Duration warmup) {
     this.testbed = testbed;
     this.warmup = warmup;
-    sources = Definition.sources(testbed.brokers());
+    sources = Definition.sources(folder, testbed.brokers());
   }
 
   /** Prints a line for each view. */
