@@ -40,6 +40,12 @@ public final class Slices {
     return Arrays.compareUnsigned(rows.data, start, start + rows.lengths[row], other, 0, other.length);
   }
 
+  public static boolean startsWith(BytesVector rows, int row, BytesVector prefixes, int prefix) {
+    int length = prefixes.lengths[prefix];
+    return rows.lengths[row] >= length
+        && Words.equal(rows.data, rows.starts[row], prefixes.data, prefixes.starts[prefix], length);
+  }
+
   public static void move(BytesVector vector, int from, int to) {
     vector.starts[to] = vector.starts[from];
     vector.lengths[to] = vector.lengths[from];

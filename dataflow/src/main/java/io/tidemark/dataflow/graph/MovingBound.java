@@ -32,12 +32,8 @@ record MovingBound(
     Rel rows, Rel bounds, List<SortKey> order, boolean inclusive, List<Expr> outputs) {
   private static final Set<String> COMPARISONS = Set.of("<", "<=", ">", ">=");
 
-  /** Tells in which columns the rows of a view differ, if it is known. */
-  interface ViewKeys {
-    @Nullable List<Integer> of(RelationId relation);
-  }
-
-  static Optional<MovingBound> of(Rel rel, ViewKeys views) {
+  /** Takes unique keys that are known only of relations that keep changing. */
+ static Optional<MovingBound> of(Rel rel, UniqueKeys unique) {
     if (!(rel instanceof Rel.Project(Rel below, List<Expr> outputs))
         || !((below instanceof Rel.Filter filter ? filter.input() : below) instanceof Rel.Join join)) {
       return Optional.empty();
@@ -46,12 +42,11 @@ record MovingBound(
         Stream.of(join.condition(), below instanceof Rel.Filter filter ? filter.condition() : null)
             .filter(Objects::nonNull)
             .toList();
-    List<Integer> groupKey = groupKeyOf(join.right(), views);
+    
     int width = join.left().types().size();
     boolean padsWithNulls = join.kind() == Rel.JoinKind.LEFT && join.condition() == null;
     if (!(join.kind() == Rel.JoinKind.INNER || padsWithNulls)
-        || groupKey == null
-        || !join.rightKeys().containsAll(groupKey)
+        || !unique.identifies(join.rightKeys(), join.right())
         || Exprs.columnsRead(outputs).length() > width
         || terms.size() != 1
         || !(terms.getFirst() instanceof Expr.Call(String comparison, List<Expr> sides, SqlType _))
@@ -118,17 +113,4 @@ record MovingBound(
     }
   }
 
-  /** Returns the columns that tell apart the groups of an aggregate or a view, if it is one. */
-  private static @Nullable List<Integer> groupKeyOf(Rel rel, ViewKeys views) {
-    return switch (rel) {
-      case Rel.Aggregate aggregate -> IntStream.range(0, aggregate.keys().size()).boxed().toList();
-      case Rel.Scan scan -> views.of(scan.relation());
-      case Rel.Filter filter -> groupKeyOf(filter.input(), views);
-      case Rel.Project(Rel input, List<Expr> outputs) ->
-          new Traits(new Placement.Scattered(), groupKeyOf(input, views), true)
-              .after(Pipeline.identity(input.types()).project(outputs))
-              .uniqueKey();
-      default -> null;
-    };
-  }
 }

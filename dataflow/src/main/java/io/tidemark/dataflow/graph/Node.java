@@ -43,8 +43,12 @@ public sealed interface Node {
     }
   }
 
-  /** A join, with a table for each input, and after each a part for its overflow. */
-  record Joining(List<Input> inputs, Rel.Join join, List<TableId> tables, TableId backlog)
+  /**
+   * A join, with a table for each input, and after each a part for its overflow.
+   *
+   * @param sharedSide the input whose rows are looked up in the aggregate that made them, or -1
+   */
+  record Joining(List<Input> inputs, Rel.Join join, List<TableId> tables, TableId backlog, int sharedSide)
       implements Node {
     public List<Boolean> retracts() {
       return inputs.stream().map(input -> input.traits().retractable()).toList();

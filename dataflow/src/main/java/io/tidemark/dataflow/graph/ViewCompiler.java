@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.graph;
 
+import io.tidemark.types.RelationId;
+
 import io.tidemark.dataflow.join.BoundFilter;
 
 import io.tidemark.dataflow.aggregate.AggregateSpec;
@@ -187,7 +189,7 @@ final class ViewCompiler {
     Optional<Edge> bounded =
         Optional.of(rel)
             .filter(_ -> view.layoutVersion() > 0)
-            .flatMap(plan -> MovingBound.of(plan, others::uniqueKeyOfView).map(this::bounding).or(() -> WideCrossJoin.of(plan).map(this::expanding)));
+            .flatMap(plan -> MovingBound.of(plan, new UniqueKeys(others::uniqueKeyOfView)).map(this::bounding).or(() -> WideCrossJoin.of(plan).map(this::expanding)));
     if (bounded.isPresent()) {
       return List.of(bounded.get());
     }
@@ -199,7 +201,13 @@ final class ViewCompiler {
           extend(input, rows -> rows.project(outputs));
       case Rel.Union(List<Rel> inputs) ->
           inputs.stream().flatMap(input -> edges(input).stream()).toList();
-      case Rel.Aggregate aggregate -> List.of(grouping(aggregate));
+      case Rel.Aggregate aggregate ->
+          Optional.of(aggregate)
+              // A view that skips must know each row that fails.
+              .filter(_ -> view.layoutVersion() > 0 && !SkippedRows.areKept(view))
+              .flatMap(_ -> EagerAggregation.apply(aggregate, new UniqueKeys(id -> others.scan(id).traits().uniqueKey())))
+              .map(this::edges)
+              .orElseGet(() -> List.of(grouping(aggregate)));
       case Rel.Join join ->
           TimeFilter.lifted(join)
               .or(() -> AggregateJoinRewrite.apply(join))
@@ -266,8 +274,24 @@ final class ViewCompiler {
   }
 
   private Edge joining(Rel.Join join) {
-    Input left = gathered(edges(join.left()), join.leftKeys());
-    Input right = gathered(edges(join.right()), join.rightKeys());
+    List<Edge> left = edges(join.left());
+    List<Edge> right = edges(join.right());
+    TimeBand band = view.layoutVersion() > 0 ? TimeBand.of(join).orElse(null) : null;
+    if (band == null
+        || hasOneRowPerKey(new Input(left, new Placement.ByColumns(join.leftKeys())))
+        || hasOneRowPerKey(new Input(right, new Placement.ByColumns(join.rightKeys())))) {
+      return joining(join, left, right);
+    }
+    return joining(
+            band.keyed(),
+            left.stream().map(edge -> edge.with(band::left)).toList(),
+            right.stream().flatMap(edge -> band.right().stream().map(edge::with)).toList())
+        .with(pairs -> pairs.project(band.withoutPeriods(pairs.types())));
+  }
+
+  private Edge joining(Rel.Join join, List<Edge> leftRows, List<Edge> rightRows) {
+    Input left = gathered(leftRows, join.leftKeys());
+    Input right = gathered(rightRows, join.rightKeys());
     boolean full = join.kind() == Rel.JoinKind.FULL;
     boolean repeatsLeftRows =
         !hasOneRowPerKey(right)
@@ -282,9 +306,34 @@ final class ViewCompiler {
                 || right.traits().retractable());
     List<TableId> tables = List.of(newSideTable(), newSideTable());
     return add(
-        new Node.Joining(List.of(left, right), join, tables, newTable(false)),
+        new Node.Joining(List.of(left, right), join, tables, newTable(false), sharedSide(join, left, right)),
         join.types(),
         traits);
+  }
+
+  /** Returns the side whose rows the join finds in an aggregate's table, or -1. */
+  private int sharedSide(Rel.Join join, Input left, Input right) {
+    // A side whose rows can be emitted alone must store their matches.
+    if (view.layoutVersion() == 0 || join.kind() == Rel.JoinKind.FULL) {
+      return -1;
+    }
+    return isGroupedByItsKey(right) ? 1 : join.kind() == Rel.JoinKind.INNER && isGroupedByItsKey(left) ? 0 : -1;
+  }
+
+  private boolean isGroupedByItsKey(Input side) {
+    Edge edge = side.edges().getFirst();
+    Node producer =
+        switch (edge.origin()) {
+          case Edge.Upstream(int node) -> nodes.get(node);
+          case Edge.Stored(RelationId id) -> others.lastNodeOfView(id);
+          default -> null;
+        };
+    int keyLength = side.placement().shardColumns().size();
+    return side.edges().size() == 1
+        && side.isInPlace()
+        && keyLength > 0
+        && producer instanceof Node.Grouping grouping
+        && grouping.spec().keys().size() == keyLength;
   }
 
   private Edge bounding(MovingBound filter) {

@@ -100,6 +100,11 @@ public final class ViewGraphs {
     return catalog.get(id) instanceof Relation.View view ? of(view).traits().uniqueKey() : null;
   }
 
+  /** Returns the node whose table is a view's, or null if the relation is no view. */
+  @Nullable Node lastNodeOfView(RelationId id) {
+    return catalog.get(id) instanceof Relation.View view ? of(view).nodes().getLast() : null;
+  }
+
   /** Returns the edge that starts at a relation. */
   Edge scan(RelationId id) {
     Relation relation = catalog.get(id);

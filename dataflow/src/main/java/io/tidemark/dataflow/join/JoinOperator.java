@@ -1,5 +1,10 @@
 package io.tidemark.dataflow.join;
 
+import io.tidemark.storage.ShardReader;
+import io.tidemark.types.BytesVector;
+import java.util.Map;
+import io.tidemark.dataflow.bytes.RowFormat;
+
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.plan.Rel;
@@ -18,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An equi-join of two changing inputs. The left's changes meet the right's old rows, and then the
- * right's changes meet the left's new rows.
+ * right's changes meet the left's new rows. If the right is a {@link SharedTable}, it goes first.
  *
  * <p>A side whose rows are emitted by whether they have a match stores each row's number of
  * matches. A change therefore costs work in proportion to the rows that it pairs with, whatever the
@@ -31,6 +36,12 @@ public final class JoinOperator {
     void report(Batch pairs, int row, SqlException error);
   }
 
+  /** Finds a side's rows in a table that another operator keeps. */
+  public interface Lookup {
+    /** Returns the one row of each join key that has any, in the order of the keys. */
+    Batch find(BytesVector keys, ShardReader state);
+  }
+
   private final Side left;
   private final Side right;
   private final Pairing pairing;
@@ -41,13 +52,13 @@ public final class JoinOperator {
    * with the next part number.
    *
    * @param retracts for each side, whether its rows may have negative weights
+   * @param shared by its number, a side that need not be stored
    */
   public JoinOperator(
       Rel.Join join,
       TableId leftTable,
       TableId rightTable,
-      List<Boolean> retracts,
-      FailedPairs failures) {
+      List<Boolean> retracts, Map<Integer, Lookup> shared, FailedPairs failures) {
     // A match that cannot go away settles a left row of EXISTS or NOT EXISTS for good.
     boolean forgetsMatched =
         !retracts.getLast()
@@ -67,7 +78,7 @@ public final class JoinOperator {
             leftTypes,
             join.leftKeys(),
             join.nullsMatch(),
-            tableOf(leftTable, leftTypes, join.leftKeys(), retracts.getFirst(), forgetsMatched),
+            tableOf(leftTable, leftTypes, join.leftKeys(), retracts.getFirst(), forgetsMatched, shared.get(0)),
             0,
             leftAlone);
     right =
@@ -75,7 +86,7 @@ public final class JoinOperator {
             join.right().types(),
             join.rightKeys(),
             join.nullsMatch(),
-            tableOf(rightTable, join.right().types(), join.rightKeys(), retracts.getLast(), false),
+            tableOf(rightTable, join.right().types(), join.rightKeys(), retracts.getLast(), false, shared.get(1)),
             leftTypes.size(),
             rightAlone);
     output = new JoinOutput(join.types());
@@ -88,7 +99,10 @@ public final class JoinOperator {
       List<SqlType> types,
       List<Integer> key,
       boolean retracts,
-      boolean forgetsMatched) {
+      boolean forgetsMatched, @Nullable Lookup lookup) {
+    if (lookup != null) {
+      return new SharedTable(table, lookup, new RowFormat(types, key));
+    }
     return retracts || Set.copyOf(key).size() == types.size()
         ? new BucketTable(table, forgetsMatched)
         : new RowLog(table, forgetsMatched);
@@ -96,6 +110,15 @@ public final class JoinOperator {
 
   List<Side> sides() {
     return List.of(left, right);
+  }
+
+  /** Returns the side whose changes must be paired first. */
+  int firstSide() {
+    return right.table instanceof SharedTable ? 1 : 0;
+  }
+
+  boolean sharesASide() {
+    return left.table instanceof SharedTable || right.table instanceof SharedTable;
   }
 
   void sendTo(Consumer<Batch> consumer) {

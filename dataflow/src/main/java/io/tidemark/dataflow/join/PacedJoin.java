@@ -45,8 +45,12 @@ public final class PacedJoin {
     this.errors = errors;
   }
 
-  /** Takes all of an epoch's changes of some keys, as rows that start with their join key. */
-  public void process(List<Records> inputs, long nowMicros, ShardWriter state, Consumer<Batch> output) {
+  /**
+   * Takes all of an epoch's changes of some keys, as rows that start with their join key.
+   *
+   * @param isLast whether the shard gets no other keys in this epoch
+   */
+  public void process(List<Records> inputs, boolean isLast, long nowMicros, ShardWriter state, Consumer<Batch> output) {
     backlog.load(state);
     if (backlog.isStopped()) {
       return;
@@ -56,13 +60,15 @@ public final class PacedJoin {
     allowance.beginTurn();
     boolean fellBehind = false;
     try {
-      for (int side = 0; side < inputs.size() && !backlog.isStopped(); side++) {
+      for (int turn = 0; turn < inputs.size() && !backlog.isStopped(); turn++) {
+        int side = turn ^ join.firstSide();
         if (inputs.get(side).size() > 0) {
           admit(side, inputs.get(side), state);
         }
       }
       fellBehind = !backlog.isEmpty();
-      while (!backlog.isEmpty() && allowance.isLeft()) {
+      // A shared table is ahead of the join until all of the epoch's changes have come.
+      while (!backlog.isEmpty() && allowance.isLeft() && (isLast || !join.sharesASide())) {
         workOff(state);
       }
     } catch (TooManyCopies _) {
@@ -97,7 +103,9 @@ public final class PacedJoin {
     if (backlog.isEmpty() && allowance.tryPay(fanOut.bytes())) {
       var _ = join.pair(side, null, _ -> true, state);
     } else if (fanOut.pairs() <= MAX_PAIRS) {
-      backlog.add(side, join.sides().get(side).changes, state);
+      Side late = join.sides().get(side);
+      late.table.putOff(late.changes, state);
+      backlog.add(side, late.changes, state);
     } else {
       backlog.stop();
       errors.accept(ViewError.joinTooLarge(view, MAX_PAIRS));

@@ -6,7 +6,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the rows of one side that can match. */
-sealed interface SideTable permits BucketTable, RowLog {
+sealed interface SideTable permits BucketTable, RowLog, SharedTable {
   /** Where the reading of a key that has many rows goes on. */
   record Position(int key, byte[] after) {}
 
@@ -27,4 +27,7 @@ sealed interface SideTable permits BucketTable, RowLog {
   void writeMatches(Page changed, ShardWriter state);
 
   void write(Changes changes, ShardWriter state);
+
+  /** Hears of changes that will be paired and written in a later turn. */
+  default void putOff(Changes changes, ShardWriter state) {}
 }

@@ -169,12 +169,12 @@ public final class Lane implements Dataflow {
     } else {
       audience.tuneIn(schedule.routesFrom(task), _ -> true);
     }
-    NodeRunner.Turn turn = new NodeRunner.Turn(shard, state, epoch.timeMicros());
+    
     Passes.forEach(
         task.node(),
         inputs,
         shardCount,
-        pass -> wiring.runner(task, Passes.recordCount(pass)).run(turn, pass, audience));
+        (pass, isLast) -> wiring.runner(task, Passes.recordCount(pass)).run(new NodeRunner.Turn(shard, state, epoch, isLast), pass, audience));
     wiring.settle();
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.function.Predicate;
+
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Dataflow.Phase;
 import io.tidemark.dataflow.graph.Route;
@@ -72,15 +74,31 @@ record Loader(
     } else {
       value.add(last);
     }
-    state.put(progressOf(view), progressKey(), value);
+    state.put(progressOf(view), progressKey(table), value);
     wiring.errors.addCondition(
         ViewError.unfinishedLoads(view, (last == null ? 0 : 1) - (after == null ? 0 : 1)));
   }
 
+  /** Returns which keys of a table a view has got after this epoch's part, or null if all. */
+  static @Nullable Predicate<byte[]> loadedKeys(RelationId view, TableId table, NodeRunner.Turn turn) {
+    return switch (turn.epoch().backfill().phase(view, turn.shard())) {
+      case LIVE -> null;
+      case WAITING -> _ -> false;
+      case LOADING, CONTINUING ->
+          lastLoaded(view, table, turn.state())
+              .<Predicate<byte[]>>map(last -> key -> ScanOrder.of(table).compare(key, last) <= 0)
+              .orElse(null);
+    };
+  }
+
   private Optional<byte[]> lastLoaded(RelationId view) {
+    return lastLoaded(view, table, state);
+  }
+
+  private static Optional<byte[]> lastLoaded(RelationId view, TableId table, ShardWriter state) {
     BytesVector value = new BytesVector();
-    state.get(progressOf(view), progressKey(), value);
-    return value.isNull(0) ? Optional.empty() : Optional.of(value.bytes(0));
+    state.get(progressOf(view), progressKey(table), value);
+ return value.isNull(0) ? Optional.empty() : Optional.of(value.bytes(0));
   }
 
   private Set<RelationId> viewsIn(Phase phase) {
@@ -103,7 +121,7 @@ record Loader(
     return new TableId(view, ViewGraph.LOAD_PROGRESS_PART, false);
   }
 
-  private BytesVector progressKey() {
+  private static BytesVector progressKey(TableId table) {
     BytesVector key = new BytesVector();
     key.add(table.relation().toString());
     return key;

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.Dataflow;
+
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.storage.ShardWriter;
 import java.util.List;
@@ -13,6 +15,14 @@ interface NodeRunner {
    */
   void run(Turn turn, List<Records> inputs, Audience audience);
 
-  /** One shard in one epoch. */
-  record Turn(int shard, ShardWriter state, long timeMicros) {}
+  /**
+   * Some or all keys of one shard in one epoch.
+   *
+   * @param isLast whether no other keys follow
+   */
+  record Turn(int shard, ShardWriter state, Dataflow.EpochContext epoch, boolean isLast) {
+    long timeMicros() {
+      return epoch.timeMicros();
+    }
+  }
 }

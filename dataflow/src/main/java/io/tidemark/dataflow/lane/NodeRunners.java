@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.Map;
+
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.dataflow.join.Expansion;
@@ -123,15 +125,19 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut, int 
         lag.note(expansion.process(inputs.getFirst(), turn.state(), audience::publish), turn.timeMicros(), turn.state());
   }
 
+  private GroupLookup lookupOf(RelationId view, Edge edge) {
+    return new GroupLookup(view, rowsOf(schedule.producer(view, edge).orElseThrow()), edge);
+  }
+
   private NodeRunner join(RelationId view, Node.Joining node) {
     List<SqlType> pairTypes =
         node.inputs().stream().flatMap(side -> side.types().stream()).toList();
-    JoinOperator join =
-        new JoinOperator(
+    GroupLookup lookup = node.sharedSide() < 0 ? null : lookupOf(view, node.inputs().get(node.sharedSide()).edges().getFirst());
+    JoinOperator join = new JoinOperator(
             node.join(),
             node.tables().getFirst(),
             node.tables().getLast(),
-            node.retracts(),
+            node.retracts(), lookup == null ? Map.of() : Map.of(node.sharedSide(), lookup),
             (pairs, row, error) ->
                 errors.add(
                     view,
@@ -139,7 +145,12 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut, int 
                     () -> ErrorLog.describe(pairTypes, pairs, row),
                     pairs.weight(row)));
     PacedJoin paced = new PacedJoin(join, node.backlog(), lagOf(node.backlog()), fanOut, shardCount, errors::addCondition);
-    return (turn, inputs, audience) -> paced.process(inputs, turn.timeMicros(), turn.state(), audience::publish);
+    return (turn, inputs, audience) -> {
+      if (lookup != null) {
+        lookup.beginTurn(turn);
+      }
+      paced.process(inputs, turn.isLast(), turn.timeMicros(), turn.state(), audience::publish);
+    };
   }
 
   private CandidateFilter filter(Schedule.Task task, Node.Sifting node) {

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.function.BiConsumer;
+
 import io.tidemark.dataflow.exchange.Partitioner;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Input;
@@ -31,14 +33,14 @@ final class Passes {
     return count;
   }
 
-  /** Hands over all records, with those that the node must see together in the same call. */
+  /** Hands over all records, with those that the node must see together in the same call. Each call says whether it is the last. */
   static void forEach(
-      Node node, List<Records> inputs, int shardCount, Consumer<List<Records>> pass) {
+      Node node, List<Records> inputs, int shardCount, BiConsumer<List<Records>, Boolean> pass) {
     int passes = recordCount(inputs) / RECORDS_PER_PASS;
     if (isOneEnough(recordCount(inputs))
         || node instanceof Node.Sifting
         || node instanceof Node.Thresholding) {
-      pass.accept(inputs);
+      pass.accept(inputs, true);
       return;
     }
     // A shard's keys share the first bits of their hashes, so passes go by the bits after those.
@@ -53,7 +55,7 @@ final class Passes {
       for (int input = 0; input < inputs.size(); input++) {
         chosen.add(inputs.get(input).select(rowsByInput.get(input)[number]));
       }
-      pass.accept(chosen);
+      pass.accept(chosen, number == passes - 1);
     }
   }
 

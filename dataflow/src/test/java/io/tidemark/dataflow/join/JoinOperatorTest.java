@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.join;
 
+import java.util.Map;
+
 import io.tidemark.dataflow.scratch.Lag;
 import java.util.function.Consumer;
 import io.tidemark.plan.ViewError;
@@ -83,7 +85,7 @@ class JoinOperatorTest {
               join,
               new TableId(VIEW, 0, false),
               new TableId(VIEW, 2, false),
-              List.of(true, true),
+              List.of(true, true), Map.of(),
               (pairs, row, _) -> failed.add(pairs, row));
       Consumer<ViewError> errors = error -> backlogs += error.rows();
  operator = new PacedJoin(core, new TableId(VIEW, 4, false), new Lag(new TableId(VIEW, 5, false), errors), budget, 1, errors);
@@ -116,7 +118,7 @@ class JoinOperatorTest {
     private void runEpoch(List<Batch> inputs) {
       budget.enter();
       operator.process(
-          inputs.stream().map(Run::encode).toList(), 0,
+          inputs.stream().map(Run::encode).toList(), true, 0,
           state,
           batch -> {
             assertThat(batch.size()).isBetween(1, JoinOutput.BATCH_ROWS);

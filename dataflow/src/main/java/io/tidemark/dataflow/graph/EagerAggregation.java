@@ -1,0 +1,218 @@
+package io.tidemark.dataflow.graph;
+
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.tidemark.plan.Expr;
+import java.util.Collections;
+import java.util.ArrayList;
+import io.tidemark.types.codec.KeyCodec;
+import io.tidemark.types.SqlType;
+import java.util.stream.Stream;
+import io.tidemark.plan.Rel;
+import java.util.Set;
+import java.util.List;
+import io.tidemark.plan.AggregateCall;
+import io.tidemark.dataflow.pipeline.Exprs;
+import java.util.Optional;
+
+/**
+ * Aggregates facts before they are joined with a dimension, which has one row for each key. The join
+ * then holds one row for each key instead of every event, and a change of the dimension moves one
+ * partial result instead of all its events.
+ */
+final class EagerAggregation {
+  /** These give a value for any arguments, or in the case of periods for any usable time. */
+  private static final Set<String> TOTAL =
+      Set.of("=", "<>", "<", "<=", ">", ">=", "and", "or", "not", "is null", "is not null", "coalesce", "date_trunc", "date_bin");
+
+  private static final Set<String> TOTAL_FOR_NUMERICS = Set.of("+", "-", "*");
+
+  private final Rel.Join join;
+  private final boolean factsAreLeft;
+  private final int firstFact;
+  private final int factWidth;
+  private final int dimensionWidth;
+
+  /** Over the join's columns: the keys of the partial aggregate, and what its calls read. */
+  private final List<Expr> keys = new ArrayList<>();
+
+  private final List<Expr> arguments = new ArrayList<>();
+  private final List<AggregateCall> partials = new ArrayList<>();
+
+  private EagerAggregation(Rel.Join join, boolean factsAreLeft) {
+    this.join = join;
+    this.factsAreLeft = factsAreLeft;
+    firstFact = factsAreLeft ? 0 : join.left().types().size();
+    factWidth = facts().types().size();
+    dimensionWidth = dimension().types().size();
+  }
+
+  /** Returns an equal plan that aggregates first, if there is one that is likely to be cheaper. */
+  static Optional<Rel> apply(Rel.Aggregate aggregate, UniqueKeys unique) {
+    Rel input = aggregate.input();
+    if (!((input instanceof Rel.Project project ? project.input() : input) instanceof Rel.Join join)
+        || !(join.kind() == Rel.JoinKind.INNER || join.kind() == Rel.JoinKind.LEFT)
+        || join.condition() != null
+        || join.leftKeys().isEmpty()) {
+      return Optional.empty();
+    }
+    boolean leftIsUnique = unique.identifies(join.leftKeys(), join.left());
+    boolean rightIsUnique = unique.identifies(join.rightKeys(), join.right());
+    if (leftIsUnique == rightIsUnique || (leftIsUnique && join.kind() == Rel.JoinKind.LEFT)) {
+      return Optional.empty();
+    }
+    List<Expr> inputs = input instanceof Rel.Project project ? project.expressions() : Exprs.columnsOf(join.types());
+    EagerAggregation rewrite = new EagerAggregation(join, rightIsUnique);
+    return isAggregate(rewrite.facts()) ? Optional.empty() : rewrite.split(aggregate, inputs);
+  }
+
+  private static boolean isAggregate(Rel rel) {
+    return switch (rel) {
+      case Rel.Project _, Rel.Filter _ -> isAggregate(rel.inputs().getFirst());
+      default -> rel instanceof Rel.Aggregate;
+    };
+  }
+
+  private Rel facts() {
+    return factsAreLeft ? join.left() : join.right();
+  }
+
+  private Rel dimension() {
+    return factsAreLeft ? join.right() : join.left();
+  }
+
+  /** The new join has the dimension's columns after the partial aggregate's. */
+  private Optional<Rel> split(Rel.Aggregate aggregate, List<Expr> inputs) {
+    List<Expr> columns = Exprs.columnsOf(join.types());
+    List<Integer> factKeys = factsAreLeft ? join.leftKeys() : join.rightKeys();
+    factKeys.forEach(key -> keys.add(columns.get(firstFact + key)));
+    List<Expr> groups = aggregate.keys().stream().map(inputs::get).toList();
+    groups.stream().filter(key -> !isOfDimension(key) && !keys.contains(key)).distinct().forEach(keys::add);
+    if (!keys.stream().allMatch(key -> isOfFacts(key) && KeyCodec.isLossless(key.type()))
+        || !aggregate.calls().stream().allMatch(call -> addPartial(call, inputs))) {
+      return Optional.empty();
+    }
+    List<Expr> outputs = new ArrayList<>();
+    groups.forEach(key ->
+        outputs.add(isOfDimension(key) ? afterJoin(key) : new Expr.ColumnRef(keys.indexOf(key), key.type())));
+    List<AggregateCall> finals = new ArrayList<>();
+    for (int i = 0; i < partials.size(); i++) {
+      AggregateCall call = aggregate.calls().get(i);
+      Expr partial = new Expr.ColumnRef(keys.size() + i, call.type());
+      Expr factor = call.argument() == AggregateCall.NONE ? null : factorOf(call, inputs.get(call.argument()));
+      AggregateCall.Function function = call.function() == AggregateCall.Function.COUNT ? AggregateCall.Function.SUM : call.function();
+      finals.add(new AggregateCall(function, outputs.size(), false, AggregateCall.NONE, call.type()));
+      outputs.add(factor == null ? partial : new Expr.Call("*", List.of(partial, afterJoin(factor)), call.type()));
+    }
+    Rel joined =
+        new Rel.Join(join.kind(), partialAggregate(), dimension(), range(factKeys.size()),
+            factsAreLeft ? join.rightKeys() : join.leftKeys(), join.nullsMatch(), null);
+    Rel total = new Rel.Aggregate(new Rel.Project(joined, List.copyOf(outputs)), range(groups.size()), List.copyOf(finals));
+    return Optional.of(groups.isEmpty() ? withZeroCounts(total, aggregate.calls()) : total);
+  }
+
+  private Rel partialAggregate() {
+    List<Expr> places = new ArrayList<>(Exprs.columnsOf(join.types()));
+    Collections.copy(places.subList(firstFact, firstFact + factWidth), Exprs.columnsOf(facts().types()));
+    List<Expr> read = Exprs.substitute(Stream.concat(keys.stream(), arguments.stream()).toList(), places);
+    return new Rel.Aggregate(new Rel.Project(facts(), read), range(keys.size()), List.copyOf(partials));
+  }
+
+  /** A sum of no counts is NULL. */
+  private static Rel withZeroCounts(Rel total, List<AggregateCall> calls) {
+    List<Expr> results = new ArrayList<>(Exprs.columnsOf(total.types()));
+    for (int i = 0; i < calls.size(); i++) {
+      if (calls.get(i).function() == AggregateCall.Function.COUNT) {
+        results.set(i, new Expr.Call("coalesce", List.of(results.get(i), new Expr.Literal("0", SqlType.BIGINT)), SqlType.BIGINT));
+      }
+    }
+    return new Rel.Project(total, List.copyOf(results));
+  }
+
+  private boolean addPartial(AggregateCall call, List<Expr> inputs) {
+    Expr argument = call.argument() == AggregateCall.NONE ? null : inputs.get(call.argument());
+    Expr factor = argument == null ? null : factorOf(call, argument);
+    if (argument != null && factor != null) {
+      List<Expr> two = argument.children();
+      argument = two.getFirst().equals(factor) ? two.getLast() : two.getFirst();
+    }
+    Expr filter = call.filter() == AggregateCall.NONE ? null : inputs.get(call.filter());
+    // Sums of floats would be rounded twice.
+    boolean rounds =
+        call.function() == AggregateCall.Function.SUM
+            && (call.type().kind() == SqlType.Kind.REAL || call.type().kind() == SqlType.Kind.DOUBLE);
+    if (call.distinct() || rounds || !Stream.of(argument, filter).filter(Objects::nonNull).allMatch(this::isOfFacts)) {
+      return false;
+    }
+    partials.add(new AggregateCall(call.function(), place(argument), false, place(filter), call.type()));
+    return true;
+  }
+
+  private int place(@Nullable Expr argument) {
+    if (argument != null && !arguments.contains(argument)) {
+      arguments.add(argument);
+    }
+    return argument == null ? AggregateCall.NONE : keys.size() + arguments.indexOf(argument);
+  }
+
+  /** Returns the dimension's part of an exact product that is summed, such as a price. */
+  private @Nullable Expr factorOf(AggregateCall call, Expr argument) {
+    if (call.function() != AggregateCall.Function.SUM
+        || !(argument instanceof Expr.Call(String name, List<Expr> two, SqlType type))
+        || !name.equals("*")
+        || !two.stream().allMatch(part -> part.type().kind() == SqlType.Kind.NUMERIC)
+        || type.kind() != SqlType.Kind.NUMERIC
+        || isOfFacts(argument)) {
+      return null;
+    }
+    return two.stream().filter(part -> isOfDimension(part) && isTotal(part)).findFirst().orElse(null);
+  }
+
+  private Expr afterJoin(Expr ofDimension) {
+    List<Expr> places = new ArrayList<>(Exprs.columnsOf(join.types()));
+    for (int column = 0; column < dimensionWidth; column++) {
+      places.set((factsAreLeft ? factWidth : 0) + column,
+          new Expr.ColumnRef(keys.size() + partials.size() + column, dimension().types().get(column)));
+    }
+    return ofDimension.substitute(places);
+  }
+
+  /** A fact that has no partner must not fail, so nothing that can fail is computed early. */
+  private boolean isOfFacts(Expr expr) {
+    return Exprs.columnsRead(List.of(expr)).stream().allMatch(this::isFact) && isTotal(expr);
+  }
+
+  private boolean isOfDimension(Expr expr) {
+    return Exprs.columnsRead(List.of(expr)).stream().noneMatch(this::isFact);
+  }
+
+  private boolean isFact(int column) {
+    return column >= firstFact && column < firstFact + factWidth;
+  }
+
+  private static boolean isTotal(Expr expr) {
+    boolean own =
+        switch (expr) {
+          case Expr.Call call ->
+              TOTAL.contains(call.function())
+                  || (TOTAL_FOR_NUMERICS.contains(call.function()) && call.type().kind() == SqlType.Kind.NUMERIC);
+          case Expr.Cast(Expr operand, SqlType type) -> widens(operand.type().kind(), type);
+          default -> true;
+        };
+    return own && expr.children().stream().allMatch(EagerAggregation::isTotal);
+  }
+
+  private static boolean widens(SqlType.Kind from, SqlType to) {
+    return switch (from) {
+      case SMALLINT, INTEGER, BIGINT -> to.equals(SqlType.BIGINT) || to.equals(SqlType.NUMERIC);
+      case NUMERIC -> to.equals(SqlType.NUMERIC);
+      case TIMESTAMP, TIMESTAMPTZ -> to.kind() == SqlType.Kind.DATE;
+      default -> false;
+    };
+  }
+
+  private static List<Integer> range(int size) {
+    return IntStream.range(0, size).boxed().toList();
+  }
+}

@@ -1,0 +1,36 @@
+package io.tidemark.dataflow.graph;
+
+import java.util.stream.IntStream;
+import java.util.function.Function;
+import io.tidemark.dataflow.pipeline.Pipeline;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.plan.Rel;
+import io.tidemark.types.RelationId;
+import java.util.List;
+import io.tidemark.plan.Expr;
+
+/**
+ * Tells from a plan, before it is compiled, in which columns no two of its rows are equal.
+ *
+ * @param ofRelation returns such columns of a relation, or null
+ */
+record UniqueKeys(Function<RelationId, @Nullable List<Integer>> ofRelation) {
+  boolean identifies(List<Integer> columns, Rel rel) {
+    List<Integer> key = of(rel);
+    return key != null && columns.containsAll(key);
+  }
+
+  private @Nullable List<Integer> of(Rel rel) {
+    return switch (rel) {
+      case Rel.Aggregate aggregate -> IntStream.range(0, aggregate.keys().size()).boxed().toList();
+      case Rel.TopN topN when topN.ranking() == Rel.Ranking.ROW_NUMBER && topN.limit() == 1 -> topN.partition();
+      case Rel.Scan scan -> ofRelation.apply(scan.relation());
+      case Rel.Filter filter -> of(filter.input());
+      case Rel.Project(Rel input, List<Expr> outputs) ->
+          new Traits(new Placement.Scattered(), of(input), true)
+              .after(Pipeline.identity(input.types()).project(outputs))
+              .uniqueKey();
+      default -> null;
+    };
+  }
+}
