@@ -1,16 +1,17 @@
 package io.tidemark.dataflow;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.plan.Relation;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.time.Instant;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.tidemark.plan.Relation;
-import java.util.function.IntFunction;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Inputs that make an operator do far more than they are long. */
 class BurstsTest {
@@ -29,7 +30,9 @@ class BurstsTest {
   }
 
   private static String[] rows(int from, int to, IntFunction<String> rest) {
-    return IntStream.range(from, to).mapToObj(id -> id + "," + rest.apply(id)).toArray(String[]::new);
+    return IntStream.range(from, to)
+        .mapToObj(id -> id + "," + rest.apply(id))
+        .toArray(String[]::new);
   }
 
   private void assertBehind() {
@@ -38,7 +41,8 @@ class BurstsTest {
 
   private void assertRight() {
     assertThat(engine.commit().read("v"))
-        .isEqualTo(Rows.print(new NaiveRel(engine).rows(((Relation.View) engine.relation("v")).plan())));
+        .isEqualTo(
+            Rows.print(new NaiveRel(engine).rows(((Relation.View) engine.relation("v")).plan())));
   }
 
   @Test
@@ -46,7 +50,8 @@ class BurstsTest {
     view(
         """
         SELECT DISTINCT ON (k) k, id FROM t
-        WHERE now() BETWEEN ts AND ts + INTERVAL '1 hour' ORDER BY k, id DESC""");
+        WHERE now() BETWEEN ts AND ts + INTERVAL '1 hour' ORDER BY k, id DESC\
+        """);
     engine.insert("t", rows(0, 8000, id -> id % 50 + ",0,2027-01-01 01:00")).commit();
     for (int hour = 1; hour <= 2; hour++) {
       engine.at(START.plusSeconds(3600L * hour + 1)).step();
@@ -62,7 +67,9 @@ class BurstsTest {
   @ParameterizedTest
   @ValueSource(strings = {"e", "t"})
   void oneMoreOfManyTiesCostsOneRowAndABetterOneEvictsThemInSteps(String input) {
-    view("SELECT count(*), sum(id) FROM (SELECT id, rank() OVER (ORDER BY k DESC) r FROM %s) x WHERE r = 1".formatted(input));
+    view(
+        "SELECT count(*), sum(id) FROM (SELECT id, rank() OVER (ORDER BY k DESC) r FROM %s) x WHERE r = 1"
+            .formatted(input));
     engine.insert(input, rows(0, 6000, _ -> "1,0,2027-01-01")).commit();
     engine.insert(input, "6000,1,0,2027-01-01").commit();
     long before = engine.scannedRows();
@@ -94,9 +101,11 @@ class BurstsTest {
 
   @Test
   void aRowThatTiesWithABetterOneMakesRoomInADenseRanking() {
-    view("SELECT k FROM (SELECT k, dense_rank() OVER (ORDER BY c DESC) r FROM (SELECT k, count(*) c FROM e GROUP BY k) g) x WHERE r <= 2");
+    view(
+        "SELECT k FROM (SELECT k, dense_rank() OVER (ORDER BY c DESC) r FROM (SELECT k, count(*) c FROM e GROUP BY k) g) x WHERE r <= 2");
     engine.insert("e", rows(0, 6, id -> (id < 3 ? 1 : id < 5 ? 2 : 3) + ",0,2027-01-01")).commit();
-    assertThat(engine.insert("e", "9,2,0,2027-01-01").commit().read("v")).containsExactly("1", "2", "3");
+    assertThat(engine.insert("e", "9,2,0,2027-01-01").commit().read("v"))
+        .containsExactly("1", "2", "3");
   }
 
   @ParameterizedTest
@@ -117,10 +126,21 @@ class BurstsTest {
         int first = (input.equals("e") ? 0 : 10_000) + 200 * epoch;
         int base = random.nextInt(1000);
         String[] rows =
-            rows(first, first + (epoch < 3 ? 200 : 3), id -> (id % 9 == 0 ? "NULL" : id % 2) + "," + (id % 11 == 0 ? "NULL" : (base + random.nextInt(300)) + (id % 2 == 0 ? "" : ".0")) + ",2027-01-01");
+            rows(
+                first,
+                first + (epoch < 3 ? 200 : 3),
+                id ->
+                    (id % 9 == 0 ? "NULL" : id % 2)
+                        + ","
+                        + (id % 11 == 0
+                            ? "NULL"
+                            : (base + random.nextInt(300)) + (id % 2 == 0 ? "" : ".0"))
+                        + ",2027-01-01");
         engine.insert("e", rows).insert("t", rows).step();
         List<List<String>> table = engine.contents(engine.relation("t").id());
-        engine.change(engine.relation("t"), List.copyOf(table.subList(0, table.size() / 4)), -1).step();
+        engine
+            .change(engine.relation("t"), List.copyOf(table.subList(0, table.size() / 4)), -1)
+            .step();
         if (epoch % 3 == 2) {
           assertRight();
         }
@@ -160,7 +180,7 @@ class BurstsTest {
 
   @Test
   void aBacklogThatLastsHoldsItsSources() {
-    
+
     engine.insert("e", rows(0, 300, _ -> "1,0,2027-01-01")).commit();
     view("SELECT sum(e.id * t.id) FROM e JOIN t USING (k)");
     engine.insert("t", rows(0, 300, _ -> "1,0,2027-01-01")).step();
@@ -173,7 +193,8 @@ class BurstsTest {
 
   @Test
   void aJoinWhoseCountWouldOverflowStopsAlone() {
-    view("SELECT count(*) FROM e a, e b, e c, e d, e f WHERE a.k = b.k AND a.k = c.k AND a.k = d.k AND a.k = f.k");
+    view(
+        "SELECT count(*) FROM e a, e b, e c, e d, e f WHERE a.k = b.k AND a.k = c.k AND a.k = d.k AND a.k = f.k");
     engine.create("CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM e");
     engine.insert("e", rows(0, 1000, _ -> "1,0,2027-01-01")).commit();
     assertThat(engine.read("v")).containsExactly("1000000000000000");
@@ -183,7 +204,8 @@ class BurstsTest {
     }
     assertThatThrownBy(() -> engine.read("v")).hasMessageContaining("a bigint's worth");
     engine.drop("v");
-    view("SELECT count(*) FROM e a, e b, e c, e d, e f WHERE a.k = b.k AND a.k = c.k AND a.k = d.k AND a.k = f.k");
+    view(
+        "SELECT count(*) FROM e a, e b, e c, e d, e f WHERE a.k = b.k AND a.k = c.k AND a.k = d.k AND a.k = f.k");
     assertThatThrownBy(() -> engine.read("v")).hasMessageContaining("a bigint's worth");
     assertThat(engine.read("other")).containsExactly("7000");
   }

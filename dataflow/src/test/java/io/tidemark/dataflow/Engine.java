@@ -387,7 +387,9 @@ final class Engine {
   }
 
   boolean holdsSources() {
-    return errors.keySet().stream().anyMatch(cause -> new ViewError(cause.view(), cause.state(), cause.message(), "", 1).holdsSources());
+    return errors.keySet().stream()
+        .anyMatch(cause ->
+            new ViewError(cause.view(), cause.state(), cause.message(), "", 1).holdsSources());
   }
 
   long parcelBytes() {

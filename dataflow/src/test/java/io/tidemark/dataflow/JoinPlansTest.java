@@ -1,17 +1,18 @@
 package io.tidemark.dataflow;
 
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.plan.Relation;
+import java.util.Arrays;
 import java.util.HashSet;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-import java.util.Set;
 import java.util.List;
 import java.util.Random;
-import java.util.Arrays;
-import io.tidemark.plan.Relation;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The joins that share an aggregate's table, aggregate first, or keep their rows by period. */
 class JoinPlansTest {
@@ -29,7 +30,8 @@ class JoinPlansTest {
             .create(Sql.source("e", COLUMNS))
             .create("CREATE TABLE bag (%s)".formatted(COLUMNS))
             .create("CREATE TABLE dim (%s, PRIMARY KEY (k))".formatted(COLUMNS))
-            .create("CREATE MATERIALIZED VIEW g AS SELECT k, count(*) c, sum(q) s FROM bag GROUP BY k HAVING count(*) % 5 > 0");
+            .create(
+                "CREATE MATERIALIZED VIEW g AS SELECT k, count(*) c, sum(q) s FROM bag GROUP BY k HAVING count(*) % 5 > 0");
   }
 
   @ParameterizedTest
@@ -63,7 +65,9 @@ class JoinPlansTest {
         if (epoch >= 11 && epoch % 2 == 1) {
           assertThat(engine.commit().read("v"))
               .as("seed %d", seed)
-              .isEqualTo(Rows.print(new NaiveRel(engine).rows(((Relation.View) engine.relation("v")).plan())));
+              .isEqualTo(
+                  Rows.print(
+                      new NaiveRel(engine).rows(((Relation.View) engine.relation("v")).plan())));
         }
       }
     }
@@ -72,9 +76,14 @@ class JoinPlansTest {
   @Test
   void eventsThatAreJoinedAndAggregatedAreNotStored() {
     start(1);
-    engine.create("CREATE MATERIALIZED VIEW v AS SELECT d.t, sum(e.n) FROM e JOIN dim d USING (k) GROUP BY 1");
+    engine.create(
+        "CREATE MATERIALIZED VIEW v AS SELECT d.t, sum(e.n) FROM e JOIN dim d USING (k) GROUP BY 1");
     engine.insert("dim", "1,0,0,a,2027-01-01").commit();
-    engine.insert("e", IntStream.range(0, 20_000).mapToObj(i -> "1,0," + i + ",,2027-01-01").toArray(String[]::new));
+    engine.insert(
+        "e",
+        IntStream.range(0, 20_000)
+            .mapToObj(i -> "1,0," + i + ",,2027-01-01")
+            .toArray(String[]::new));
     assertThat(engine.commit().read("v")).containsExactly("a,199990000");
     assertThat(engine.storedRows()).isEqualTo(4);
   }
@@ -83,11 +92,15 @@ class JoinPlansTest {
     engine.change(engine.relation("e"), rows(12), 1).change(engine.relation("bag"), rows(8), 1);
     for (String table : List.of("bag", "dim")) {
       List<List<String>> old = engine.contents(engine.relation(table).id());
-      engine.change(engine.relation(table), old.stream().filter(_ -> random.nextInt(8) == 0).toList(), -1);
+      engine.change(
+          engine.relation(table), old.stream().filter(_ -> random.nextInt(8) == 0).toList(), -1);
     }
     Set<String> taken = new HashSet<>(Arrays.asList(null, "11"));
     engine.contents(engine.relation("dim").id()).forEach(row -> taken.add(row.getFirst()));
-    engine.change(engine.relation("dim"), rows(4).stream().filter(row -> taken.add(row.getFirst())).toList(), 1);
+    engine.change(
+        engine.relation("dim"),
+        rows(4).stream().filter(row -> taken.add(row.getFirst())).toList(),
+        1);
   }
 
   private List<List<String>> rows(int count) {

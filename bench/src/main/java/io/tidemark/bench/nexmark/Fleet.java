@@ -1,15 +1,14 @@
 package io.tidemark.bench.nexmark;
 
-import java.util.List;
-import java.util.SplittableRandom;
 import java.math.BigDecimal;
 import java.time.LocalDateTime;
-import java.util.random.RandomGenerator;
 import java.time.ZoneOffset;
-
-import java.time.temporal.ChronoUnit;
-import java.util.UUID;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
 
 /** The events of examples/fleet. A few drivers and cities are far busier than the rest. */
 final class Fleet {
@@ -46,7 +45,8 @@ final class Fleet {
   }
 
   private Table.Row trip(long index) {
-    long trip = index % TRIPS_PER_REPEAT == 1 ? index / 2 / TRIPS_PER_REPEAT * TRIPS_PER_REPEAT : index;
+    long trip =
+        index % TRIPS_PER_REPEAT == 1 ? index / 2 / TRIPS_PER_REPEAT * TRIPS_PER_REPEAT : index;
     RandomGenerator random = random(1, trip);
     int driver = skewed(random, DRIVERS);
     return new Table.Row(
@@ -67,7 +67,12 @@ final class Fleet {
     int driver = skewed(random, DRIVERS);
     return new Table.Row(
         millisOf(timeOf(index)),
-        List.of(text(timeOf(index)), name(driver), cityOf(driver), STATES.get(random.nextInt(STATES.size())), random.nextInt(101)));
+        List.of(
+            text(timeOf(index)),
+            name(driver),
+            cityOf(driver),
+            STATES.get(random.nextInt(STATES.size())),
+            random.nextInt(101)));
   }
 
   /** Returns a number below a bound. The lowest hundredth of them get a tenth of all draws. */

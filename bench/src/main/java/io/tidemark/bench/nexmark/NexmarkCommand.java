@@ -68,7 +68,7 @@ public final class NexmarkCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     require(rate <= Auctions.MAX_RATE, "--rate can be at most " + Auctions.MAX_RATE);
     require(!(fleet && withFlink), "--fleet has no job for Flink");
- List<Definition> views = chosenViews();
+    List<Definition> views = chosenViews();
     Duration warmup = Duration.ofSeconds(warmupSeconds);
     if (withFlink) {
       Flink.build();
@@ -77,7 +77,9 @@ public final class NexmarkCommand implements Callable<Integer> {
       System.out.printf("Seed %d; logs in %s%n", seed, testbed.dir());
       testbed.start();
       NexmarkRun run = new NexmarkRun(testbed, folder(), warmup);
-      run.measure(fleet ? new Fleet(seed, rate).tables(events) : new Auctions(seed, rate).tables(events), views);
+      run.measure(
+          fleet ? new Fleet(seed, rate).tables(events) : new Auctions(seed, rate).tables(events),
+          views);
       if (withFlink) {
         testbed.stopCluster();
         NexmarkOnFlink.compare(new Flink(testbed, warmup), tunings, run.efforts());
@@ -87,10 +89,10 @@ public final class NexmarkCommand implements Callable<Integer> {
   }
 
   private String folder() {
- return fleet ? "fleet" : "nexmark";
- }
+    return fleet ? "fleet" : "nexmark";
+  }
 
- private List<Definition> chosenViews() {
+  private List<Definition> chosenViews() {
     List<Definition> all = Definition.views(folder());
     List<String> known = all.stream().map(Definition::name).toList();
     require(known.containsAll(names), "--queries takes " + String.join(",", known));

@@ -1,18 +1,17 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.Arrays;
-import io.tidemark.protocol.SourceProgress;
-import io.tidemark.protocol.BuildProgress;
-import io.tidemark.protocol.CommittedEpoch;
-
-import java.util.List;
-import io.tidemark.protocol.EpochPlan;
-import io.tidemark.types.RelationId;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewError;
+import io.tidemark.protocol.BuildProgress;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.types.RelationId;
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import io.tidemark.plan.Catalog;
 
 /**
  * What waits for the views that have a lasting backlog. A published view holds its sources, which
@@ -53,7 +52,10 @@ record Backpressure(Set<RelationId> held) {
 
   List<EpochPlan.Replay> slowed(List<EpochPlan.Replay> replays) {
     return replays.stream()
-        .map(replay -> held.contains(replay.view()) ? new EpochPlan.Replay(replay.view(), replay.starts(), 0) : replay)
+        .map(replay ->
+            held.contains(replay.view())
+                ? new EpochPlan.Replay(replay.view(), replay.starts(), 0)
+                : replay)
         .toList();
   }
 }

@@ -1,7 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.Set;
-
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
@@ -27,6 +25,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -62,7 +61,7 @@ final class EpochPlanner {
   private final Map<RelationId, Long> lastRead = new HashMap<>();
 
   private long catalogVersion = -1;
- private Backpressure backpressure = new Backpressure(Set.of());
+  private Backpressure backpressure = new Backpressure(Set.of());
   private long reviewedNanos;
   private List<EpochPlan.Feed> lastFeeds = List.of();
 
@@ -102,7 +101,7 @@ final class EpochPlanner {
     watch.follow(catalog);
     sources.keySet().removeIf(source -> catalog.find(source).isEmpty());
     SourceWatch.sourcesOf(catalog).forEach(this::discover);
- backpressure = Backpressure.of(catalog, state.history().latest());
+    backpressure = Backpressure.of(catalog, state.history().latest());
 
     SortedMap<RelationId, Long> oldest = new TreeMap<>();
     sources.forEach((id, progress) -> {
@@ -156,7 +155,8 @@ final class EpochPlanner {
   private EpochPlan.Feed feed(Stamp stamp, Catalog catalog, RelationId source, long horizonMillis) {
     SourceProgress progress = requireNonNull(sources.get(source));
     List<EpochPlan.Replay> replays =
-        backpressure.slowed(builds.replays(catalog, source, progress, pacing.replayBudget(workers.worstStrain())));
+        backpressure.slowed(
+            builds.replays(catalog, source, progress, pacing.replayBudget(workers.worstStrain())));
     boolean live = Builds.hasPublishedReader(catalog, source);
     long[] starts = ((Relation.Source) catalog.get(source)).gaps().past(progress.offsets());
     List<long[]> builders = builds.startsOf(catalog, source);
@@ -192,8 +192,10 @@ final class EpochPlanner {
   }
 
   private boolean isReadable(Catalog catalog, RelationId source) {
-    return !((Relation.Source) catalog.get(source)).paused() && state.whyStopped(source) == null && !backpressure.holds(source);
- }
+    return !((Relation.Source) catalog.get(source)).paused()
+        && state.whyStopped(source) == null
+        && !backpressure.holds(source);
+  }
 
   private void discover(Relation.Source relation) {
     RelationId source = relation.id();

@@ -37,7 +37,8 @@ public final class Slices {
 
   public static int compare(BytesVector rows, int row, byte[] other) {
     int start = rows.starts[row];
-    return Arrays.compareUnsigned(rows.data, start, start + rows.lengths[row], other, 0, other.length);
+    return Arrays.compareUnsigned(
+        rows.data, start, start + rows.lengths[row], other, 0, other.length);
   }
 
   public static boolean startsWith(BytesVector rows, int row, BytesVector prefixes, int prefix) {

@@ -1,30 +1,44 @@
 package io.tidemark.dataflow.graph;
 
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.tidemark.plan.Expr;
-import java.util.Collections;
-import java.util.ArrayList;
-import io.tidemark.types.codec.KeyCodec;
-import io.tidemark.types.SqlType;
-import java.util.stream.Stream;
-import io.tidemark.plan.Rel;
-import java.util.Set;
-import java.util.List;
-import io.tidemark.plan.AggregateCall;
 import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.plan.AggregateCall;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.codec.KeyCodec;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Aggregates facts before they are joined with a dimension, which has one row for each key. The join
- * then holds one row for each key instead of every event, and a change of the dimension moves one
- * partial result instead of all its events.
+ * Aggregates facts before they are joined with a dimension, which has one row for each key. The
+ * join then holds one row for each key instead of every event, and a change of the dimension moves
+ * one partial result instead of all its events.
  */
 final class EagerAggregation {
   /** These give a value for any arguments, or in the case of periods for any usable time. */
   private static final Set<String> TOTAL =
-      Set.of("=", "<>", "<", "<=", ">", ">=", "and", "or", "not", "is null", "is not null", "coalesce", "date_trunc", "date_bin");
+      Set.of(
+          "=",
+          "<>",
+          "<",
+          "<=",
+          ">",
+          ">=",
+          "and",
+          "or",
+          "not",
+          "is null",
+          "is not null",
+          "coalesce",
+          "date_trunc",
+          "date_bin");
 
   private static final Set<String> TOTAL_FOR_NUMERICS = Set.of("+", "-", "*");
 
@@ -62,7 +76,10 @@ final class EagerAggregation {
     if (leftIsUnique == rightIsUnique || (leftIsUnique && join.kind() == Rel.JoinKind.LEFT)) {
       return Optional.empty();
     }
-    List<Expr> inputs = input instanceof Rel.Project project ? project.expressions() : Exprs.columnsOf(join.types());
+    List<Expr> inputs =
+        input instanceof Rel.Project project
+            ? project.expressions()
+            : Exprs.columnsOf(join.types());
     EagerAggregation rewrite = new EagerAggregation(join, rightIsUnique);
     return isAggregate(rewrite.facts()) ? Optional.empty() : rewrite.split(aggregate, inputs);
   }
@@ -88,35 +105,64 @@ final class EagerAggregation {
     List<Integer> factKeys = factsAreLeft ? join.leftKeys() : join.rightKeys();
     factKeys.forEach(key -> keys.add(columns.get(firstFact + key)));
     List<Expr> groups = aggregate.keys().stream().map(inputs::get).toList();
-    groups.stream().filter(key -> !isOfDimension(key) && !keys.contains(key)).distinct().forEach(keys::add);
+    groups.stream()
+        .filter(key -> !isOfDimension(key) && !keys.contains(key))
+        .distinct()
+        .forEach(keys::add);
     if (!keys.stream().allMatch(key -> isOfFacts(key) && KeyCodec.isLossless(key.type()))
         || !aggregate.calls().stream().allMatch(call -> addPartial(call, inputs))) {
       return Optional.empty();
     }
     List<Expr> outputs = new ArrayList<>();
     groups.forEach(key ->
-        outputs.add(isOfDimension(key) ? afterJoin(key) : new Expr.ColumnRef(keys.indexOf(key), key.type())));
+        outputs.add(
+            isOfDimension(key)
+                ? afterJoin(key)
+                : new Expr.ColumnRef(keys.indexOf(key), key.type())));
     List<AggregateCall> finals = new ArrayList<>();
     for (int i = 0; i < partials.size(); i++) {
       AggregateCall call = aggregate.calls().get(i);
       Expr partial = new Expr.ColumnRef(keys.size() + i, call.type());
-      Expr factor = call.argument() == AggregateCall.NONE ? null : factorOf(call, inputs.get(call.argument()));
-      AggregateCall.Function function = call.function() == AggregateCall.Function.COUNT ? AggregateCall.Function.SUM : call.function();
-      finals.add(new AggregateCall(function, outputs.size(), false, AggregateCall.NONE, call.type()));
-      outputs.add(factor == null ? partial : new Expr.Call("*", List.of(partial, afterJoin(factor)), call.type()));
+      Expr factor =
+          call.argument() == AggregateCall.NONE
+              ? null
+              : factorOf(call, inputs.get(call.argument()));
+      AggregateCall.Function function =
+          call.function() == AggregateCall.Function.COUNT
+              ? AggregateCall.Function.SUM
+              : call.function();
+      finals.add(
+          new AggregateCall(function, outputs.size(), false, AggregateCall.NONE, call.type()));
+      outputs.add(
+          factor == null
+              ? partial
+              : new Expr.Call("*", List.of(partial, afterJoin(factor)), call.type()));
     }
     Rel joined =
-        new Rel.Join(join.kind(), partialAggregate(), dimension(), range(factKeys.size()),
-            factsAreLeft ? join.rightKeys() : join.leftKeys(), join.nullsMatch(), null);
-    Rel total = new Rel.Aggregate(new Rel.Project(joined, List.copyOf(outputs)), range(groups.size()), List.copyOf(finals));
+        new Rel.Join(
+            join.kind(),
+            partialAggregate(),
+            dimension(),
+            range(factKeys.size()),
+            factsAreLeft ? join.rightKeys() : join.leftKeys(),
+            join.nullsMatch(),
+            null);
+    Rel total =
+        new Rel.Aggregate(
+            new Rel.Project(joined, List.copyOf(outputs)),
+            range(groups.size()),
+            List.copyOf(finals));
     return Optional.of(groups.isEmpty() ? withZeroCounts(total, aggregate.calls()) : total);
   }
 
   private Rel partialAggregate() {
     List<Expr> places = new ArrayList<>(Exprs.columnsOf(join.types()));
-    Collections.copy(places.subList(firstFact, firstFact + factWidth), Exprs.columnsOf(facts().types()));
-    List<Expr> read = Exprs.substitute(Stream.concat(keys.stream(), arguments.stream()).toList(), places);
-    return new Rel.Aggregate(new Rel.Project(facts(), read), range(keys.size()), List.copyOf(partials));
+    Collections.copy(
+        places.subList(firstFact, firstFact + factWidth), Exprs.columnsOf(facts().types()));
+    List<Expr> read =
+        Exprs.substitute(Stream.concat(keys.stream(), arguments.stream()).toList(), places);
+    return new Rel.Aggregate(
+        new Rel.Project(facts(), read), range(keys.size()), List.copyOf(partials));
   }
 
   /** A sum of no counts is NULL. */
@@ -124,7 +170,12 @@ final class EagerAggregation {
     List<Expr> results = new ArrayList<>(Exprs.columnsOf(total.types()));
     for (int i = 0; i < calls.size(); i++) {
       if (calls.get(i).function() == AggregateCall.Function.COUNT) {
-        results.set(i, new Expr.Call("coalesce", List.of(results.get(i), new Expr.Literal("0", SqlType.BIGINT)), SqlType.BIGINT));
+        results.set(
+            i,
+            new Expr.Call(
+                "coalesce",
+                List.of(results.get(i), new Expr.Literal("0", SqlType.BIGINT)),
+                SqlType.BIGINT));
       }
     }
     return new Rel.Project(total, List.copyOf(results));
@@ -141,11 +192,15 @@ final class EagerAggregation {
     // Sums of floats would be rounded twice.
     boolean rounds =
         call.function() == AggregateCall.Function.SUM
-            && (call.type().kind() == SqlType.Kind.REAL || call.type().kind() == SqlType.Kind.DOUBLE);
-    if (call.distinct() || rounds || !Stream.of(argument, filter).filter(Objects::nonNull).allMatch(this::isOfFacts)) {
+            && (call.type().kind() == SqlType.Kind.REAL
+                || call.type().kind() == SqlType.Kind.DOUBLE);
+    if (call.distinct()
+        || rounds
+        || !Stream.of(argument, filter).filter(Objects::nonNull).allMatch(this::isOfFacts)) {
       return false;
     }
-    partials.add(new AggregateCall(call.function(), place(argument), false, place(filter), call.type()));
+    partials.add(
+        new AggregateCall(call.function(), place(argument), false, place(filter), call.type()));
     return true;
   }
 
@@ -166,14 +221,19 @@ final class EagerAggregation {
         || isOfFacts(argument)) {
       return null;
     }
-    return two.stream().filter(part -> isOfDimension(part) && isTotal(part)).findFirst().orElse(null);
+    return two.stream()
+        .filter(part -> isOfDimension(part) && isTotal(part))
+        .findFirst()
+        .orElse(null);
   }
 
   private Expr afterJoin(Expr ofDimension) {
     List<Expr> places = new ArrayList<>(Exprs.columnsOf(join.types()));
     for (int column = 0; column < dimensionWidth; column++) {
-      places.set((factsAreLeft ? factWidth : 0) + column,
-          new Expr.ColumnRef(keys.size() + partials.size() + column, dimension().types().get(column)));
+      places.set(
+          (factsAreLeft ? factWidth : 0) + column,
+          new Expr.ColumnRef(
+              keys.size() + partials.size() + column, dimension().types().get(column)));
     }
     return ofDimension.substitute(places);
   }
@@ -196,7 +256,8 @@ final class EagerAggregation {
         switch (expr) {
           case Expr.Call call ->
               TOTAL.contains(call.function())
-                  || (TOTAL_FOR_NUMERICS.contains(call.function()) && call.type().kind() == SqlType.Kind.NUMERIC);
+                  || (TOTAL_FOR_NUMERICS.contains(call.function())
+                      && call.type().kind() == SqlType.Kind.NUMERIC);
           case Expr.Cast(Expr operand, SqlType type) -> widens(operand.type().kind(), type);
           default -> true;
         };

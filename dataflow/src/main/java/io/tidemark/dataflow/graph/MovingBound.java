@@ -1,23 +1,20 @@
 package io.tidemark.dataflow.graph;
 
-import io.tidemark.types.SqlType;
-import java.util.List;
-import io.tidemark.dataflow.time.TimeCondition;
-import java.util.stream.IntStream;
-import io.tidemark.plan.SortKey;
 import io.tidemark.dataflow.pipeline.Exprs;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.dataflow.pipeline.Pipeline;
-import java.util.Objects;
-import io.tidemark.types.SqlException;
+import io.tidemark.dataflow.time.TimeCondition;
 import io.tidemark.expression.Evaluator;
-import java.util.stream.Stream;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
-import io.tidemark.types.RelationId;
+import io.tidemark.plan.SortKey;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A join that only compares each row with one result of an aggregate, and shows nothing else of
@@ -33,16 +30,17 @@ record MovingBound(
   private static final Set<String> COMPARISONS = Set.of("<", "<=", ">", ">=");
 
   /** Takes unique keys that are known only of relations that keep changing. */
- static Optional<MovingBound> of(Rel rel, UniqueKeys unique) {
+  static Optional<MovingBound> of(Rel rel, UniqueKeys unique) {
     if (!(rel instanceof Rel.Project(Rel below, List<Expr> outputs))
-        || !((below instanceof Rel.Filter filter ? filter.input() : below) instanceof Rel.Join join)) {
+        || !((below instanceof Rel.Filter filter ? filter.input() : below)
+            instanceof Rel.Join join)) {
       return Optional.empty();
     }
     List<Expr> terms =
         Stream.of(join.condition(), below instanceof Rel.Filter filter ? filter.condition() : null)
             .filter(Objects::nonNull)
             .toList();
-    
+
     int width = join.left().types().size();
     boolean padsWithNulls = join.kind() == Rel.JoinKind.LEFT && join.condition() == null;
     if (!(join.kind() == Rel.JoinKind.INNER || padsWithNulls)
@@ -65,7 +63,13 @@ record MovingBound(
       return Optional.empty();
     }
     return Optional.of(
-        split(join, value, bound, comparison.startsWith("<") != swapped, comparison.endsWith("="), outputs));
+        split(
+            join,
+            value,
+            bound,
+            comparison.startsWith("<") != swapped,
+            comparison.endsWith("="),
+            outputs));
   }
 
   private static MovingBound split(
@@ -81,11 +85,13 @@ record MovingBound(
           if (!sent.contains(left.get(column))) {
             sent.add(left.get(column));
           }
-          places.set(column, new Expr.ColumnRef(sent.indexOf(left.get(column)), left.get(column).type()));
+          places.set(
+              column, new Expr.ColumnRef(sent.indexOf(left.get(column)), left.get(column).type()));
         });
     List<Expr> limits = new ArrayList<>(join.rightKeys().stream().map(right::get).toList());
     limits.add(bound.substitute(Stream.concat(left.stream(), right.stream()).toList()));
-    List<SortKey> order = new ArrayList<>(SortKey.ascending(IntStream.range(0, keyCount).boxed().toList()));
+    List<SortKey> order =
+        new ArrayList<>(SortKey.ascending(IntStream.range(0, keyCount).boxed().toList()));
     order.add(new SortKey(keyCount, below, false));
     int firstNotNull = join.nullsMatch() ? keyCount : 0;
     return new MovingBound(
@@ -112,5 +118,4 @@ record MovingBound(
       return false;
     }
   }
-
 }

@@ -1,9 +1,8 @@
 package io.tidemark.dataflow.graph;
 
-import io.tidemark.dataflow.join.BoundFilter;
-
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
+import io.tidemark.dataflow.join.BoundFilter;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.time.TimeCondition;
 import io.tidemark.plan.Rel;
@@ -48,7 +47,8 @@ public sealed interface Node {
    *
    * @param sharedSide the input whose rows are looked up in the aggregate that made them, or -1
    */
-  record Joining(List<Input> inputs, Rel.Join join, List<TableId> tables, TableId backlog, int sharedSide)
+  record Joining(
+      List<Input> inputs, Rel.Join join, List<TableId> tables, TableId backlog, int sharedSide)
       implements Node {
     public List<Boolean> retracts() {
       return inputs.stream().map(input -> input.traits().retractable()).toList();
@@ -56,7 +56,8 @@ public sealed interface Node {
   }
 
   /** Lets through the rows of the first input that lie beyond their key's bound in the second. */
-  record Bounding(List<Input> inputs, boolean inclusive, BoundFilter.Tables tables) implements Node {}
+  record Bounding(List<Input> inputs, boolean inclusive, BoundFilter.Tables tables)
+      implements Node {}
 
   /** Extends each row by each of many constant rows. Its table is its backlog. */
   record Expanding(Input input, Rel.Values constants, TableId table) implements Unary {}

@@ -1,23 +1,24 @@
 package io.tidemark.dataflow.graph;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.pipeline.Pipeline;
-import io.tidemark.types.Timestamps;
-import io.tidemark.plan.Expr;
-import io.tidemark.types.Interval;
-import java.util.ArrayList;
-import java.util.function.UnaryOperator;
-import io.tidemark.types.SqlType;
-import java.util.stream.Stream;
-import io.tidemark.plan.Rel;
-import java.util.Set;
 import io.tidemark.expression.Evaluator;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import io.tidemark.types.Interval;
+import io.tidemark.types.ObjectVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Timestamps;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.tidemark.dataflow.pipeline.Exprs;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import io.tidemark.types.ObjectVector;
-import static java.util.Objects.requireNonNull;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * A join whose rows match only if their times are close. It gets one more key, the period in which
@@ -47,17 +48,23 @@ record TimeBand(Rel.Join join, int leftTime, int rightTime, long minMicros, long
     if (condition == null || join.kind() == Rel.JoinKind.FULL) {
       return Optional.empty();
     }
-    List<Sum> positive = condition.operands("and").flatMap(term -> atLeastZero(term).stream()).toList();
+    List<Sum> positive =
+        condition.operands("and").flatMap(term -> atLeastZero(term).stream()).toList();
     int width = join.left().types().size();
     for (Sum lower : positive) {
       List<Integer> columns = List.copyOf(lower.factors.keySet());
-      if (columns.size() != 2 || columns.getFirst() >= width || columns.getLast() < width
+      if (columns.size() != 2
+          || columns.getFirst() >= width
+          || columns.getLast() < width
           || !List.copyOf(lower.factors.values()).equals(List.of(-1, 1))) {
         continue;
       }
       for (Sum upper : positive) {
-        TimeBand band = new TimeBand(join, columns.getFirst(), columns.getLast() - width, -lower.micros, upper.micros);
-        if (upper.factors.equals(Map.of(columns.getFirst(), 1, columns.getLast(), -1)) && band.isUsable()) {
+        TimeBand band =
+            new TimeBand(
+                join, columns.getFirst(), columns.getLast() - width, -lower.micros, upper.micros);
+        if (upper.factors.equals(Map.of(columns.getFirst(), 1, columns.getLast(), -1))
+            && band.isUsable()) {
           return Optional.of(band);
         }
       }
@@ -72,7 +79,8 @@ record TimeBand(Rel.Join join, int leftTime, int rightTime, long minMicros, long
 
   /** Returns a sum that is not negative wherever a comparison holds. */
   private static Optional<Sum> atLeastZero(Expr term) {
-    if (!(term instanceof Expr.Call(String name, List<Expr> sides, SqlType _)) || !COMPARISONS.contains(name)) {
+    if (!(term instanceof Expr.Call(String name, List<Expr> sides, SqlType _))
+        || !COMPARISONS.contains(name)) {
       return Optional.empty();
     }
     List<Expr> falling = name.startsWith(">") ? sides : sides.reversed();
@@ -80,23 +88,27 @@ record TimeBand(Rel.Join join, int leftTime, int rightTime, long minMicros, long
   }
 
   private static Optional<Sum> combined(List<Expr> two, int sign) {
-    return sumOf(two.getFirst()).flatMap(first -> sumOf(two.getLast()).map(last -> first.plus(last, sign)));
+    return sumOf(two.getFirst())
+        .flatMap(first -> sumOf(two.getLast()).map(last -> first.plus(last, sign)));
   }
 
   /** Months, and days in a time zone, have no fixed length. A call names its zone. */
   private static Optional<Sum> sumOf(Expr expr) {
     SqlType.Kind kind = expr.type().kind();
     return switch (expr) {
-      case Expr.ColumnRef column when kind == SqlType.Kind.TIMESTAMP || kind == SqlType.Kind.TIMESTAMPTZ ->
+      case Expr.ColumnRef column
+          when kind == SqlType.Kind.TIMESTAMP || kind == SqlType.Kind.TIMESTAMPTZ ->
           Optional.of(new Sum(Map.of(column.index(), 1), 0));
       case Expr.Literal literal when kind == SqlType.Kind.INTERVAL && literal.text() != null -> {
         Interval shift = (Interval) ((ObjectVector) Evaluator.valueOf(literal)).values[0];
         double micros = (double) shift.days() * Timestamps.MICROS_PER_DAY + (double) shift.micros();
         yield shift.months() == 0 && Math.abs(micros) < MAX_SHIFT_MICROS
-            ? Optional.of(new Sum(Map.of(), shift.days() * Timestamps.MICROS_PER_DAY + shift.micros()))
+            ? Optional.of(
+                new Sum(Map.of(), shift.days() * Timestamps.MICROS_PER_DAY + shift.micros()))
             : Optional.empty();
       }
-      case Expr.Call(String name, List<Expr> two, SqlType _) when two.size() == 2 && (name.equals("+") || name.equals("-")) ->
+      case Expr.Call(String name, List<Expr> two, SqlType _)
+          when two.size() == 2 && (name.equals("+") || name.equals("-")) ->
           combined(two, name.equals("+") ? 1 : -1);
       default -> Optional.empty();
     };
@@ -113,7 +125,8 @@ record TimeBand(Rel.Join join, int leftTime, int rightTime, long minMicros, long
         rows -> extended(rows, periodOf(rows, rightTime, maxMicros)),
         rows -> {
           Expr last = periodOf(rows, rightTime, minMicros);
-          return extended(rows.filter(Exprs.predicate("<>", last, periodOf(rows, rightTime, maxMicros))), last);
+          return extended(
+              rows.filter(Exprs.predicate("<>", last, periodOf(rows, rightTime, maxMicros))), last);
         });
   }
 
@@ -122,11 +135,16 @@ record TimeBand(Rel.Join join, int leftTime, int rightTime, long minMicros, long
     Rel left = withPeriod(join.left(), leftTime);
     Rel right = withPeriod(join.right(), rightTime);
     return new Rel.Join(
-        join.kind(), left, right,
+        join.kind(),
+        left,
+        right,
         Stream.concat(join.leftKeys().stream(), Stream.of(join.left().types().size())).toList(),
         Stream.concat(join.rightKeys().stream(), Stream.of(join.right().types().size())).toList(),
         join.nullsMatch(),
-        requireNonNull(join.condition()).substitute(withoutPeriods(Stream.concat(left.types().stream(), right.types().stream()).toList())));
+        requireNonNull(join.condition())
+            .substitute(
+                withoutPeriods(
+                    Stream.concat(left.types().stream(), right.types().stream()).toList())));
   }
 
   /** Returns the original join's columns among those of the {@link #keyed} one. */
@@ -151,7 +169,9 @@ record TimeBand(Rel.Join join, int leftTime, int rightTime, long minMicros, long
         "date_bin",
         List.of(
             interval(WIDTHS_PER_PERIOD * (maxMicros - minMicros)),
-            earlierMicros == 0 ? time : new Expr.Call("-", List.of(time, interval(earlierMicros)), type),
+            earlierMicros == 0
+                ? time
+                : new Expr.Call("-", List.of(time, interval(earlierMicros)), type),
             new Expr.Literal("2000-01-01 00:00:00", type)),
         type);
   }
@@ -161,6 +181,7 @@ record TimeBand(Rel.Join join, int leftTime, int rightTime, long minMicros, long
   }
 
   private static Pipeline extended(Pipeline rows, Expr column) {
-    return rows.project(Stream.concat(Exprs.columnsOf(rows.types()).stream(), Stream.of(column)).toList());
+    return rows.project(
+        Stream.concat(Exprs.columnsOf(rows.types()).stream(), Stream.of(column)).toList());
   }
 }

@@ -1,13 +1,13 @@
 package io.tidemark.dataflow.graph;
 
-import java.util.stream.IntStream;
-import java.util.function.Function;
 import io.tidemark.dataflow.pipeline.Pipeline;
-import org.jspecify.annotations.Nullable;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.types.RelationId;
 import java.util.List;
-import io.tidemark.plan.Expr;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells from a plan, before it is compiled, in which columns no two of its rows are equal.
@@ -23,7 +23,8 @@ record UniqueKeys(Function<RelationId, @Nullable List<Integer>> ofRelation) {
   private @Nullable List<Integer> of(Rel rel) {
     return switch (rel) {
       case Rel.Aggregate aggregate -> IntStream.range(0, aggregate.keys().size()).boxed().toList();
-      case Rel.TopN topN when topN.ranking() == Rel.Ranking.ROW_NUMBER && topN.limit() == 1 -> topN.partition();
+      case Rel.TopN topN when topN.ranking() == Rel.Ranking.ROW_NUMBER && topN.limit() == 1 ->
+          topN.partition();
       case Rel.Scan scan -> ofRelation.apply(scan.relation());
       case Rel.Filter filter -> of(filter.input());
       case Rel.Project(Rel input, List<Expr> outputs) ->

@@ -1,10 +1,7 @@
 package io.tidemark.dataflow.graph;
 
-import io.tidemark.types.RelationId;
-
-import io.tidemark.dataflow.join.BoundFilter;
-
 import io.tidemark.dataflow.aggregate.AggregateSpec;
+import io.tidemark.dataflow.join.BoundFilter;
 import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.time.TimeCondition;
@@ -17,6 +14,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.SortKey;
 import io.tidemark.storage.TableId;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
@@ -189,7 +187,10 @@ final class ViewCompiler {
     Optional<Edge> bounded =
         Optional.of(rel)
             .filter(_ -> view.layoutVersion() > 0)
-            .flatMap(plan -> MovingBound.of(plan, new UniqueKeys(others::uniqueKeyOfView)).map(this::bounding).or(() -> WideCrossJoin.of(plan).map(this::expanding)));
+            .flatMap(plan ->
+                MovingBound.of(plan, new UniqueKeys(others::uniqueKeyOfView))
+                    .map(this::bounding)
+                    .or(() -> WideCrossJoin.of(plan).map(this::expanding)));
     if (bounded.isPresent()) {
       return List.of(bounded.get());
     }
@@ -205,7 +206,9 @@ final class ViewCompiler {
           Optional.of(aggregate)
               // A view that skips must know each row that fails.
               .filter(_ -> view.layoutVersion() > 0 && !SkippedRows.areKept(view))
-              .flatMap(_ -> EagerAggregation.apply(aggregate, new UniqueKeys(id -> others.scan(id).traits().uniqueKey())))
+              .flatMap(_ ->
+                  EagerAggregation.apply(
+                      aggregate, new UniqueKeys(id -> others.scan(id).traits().uniqueKey())))
               .map(this::edges)
               .orElseGet(() -> List.of(grouping(aggregate)));
       case Rel.Join join ->
@@ -306,7 +309,8 @@ final class ViewCompiler {
                 || right.traits().retractable());
     List<TableId> tables = List.of(newSideTable(), newSideTable());
     return add(
-        new Node.Joining(List.of(left, right), join, tables, newTable(false), sharedSide(join, left, right)),
+        new Node.Joining(
+            List.of(left, right), join, tables, newTable(false), sharedSide(join, left, right)),
         join.types(),
         traits);
   }
@@ -317,7 +321,9 @@ final class ViewCompiler {
     if (view.layoutVersion() == 0 || join.kind() == Rel.JoinKind.FULL) {
       return -1;
     }
-    return isGroupedByItsKey(right) ? 1 : join.kind() == Rel.JoinKind.INNER && isGroupedByItsKey(left) ? 0 : -1;
+    return isGroupedByItsKey(right)
+        ? 1
+        : join.kind() == Rel.JoinKind.INNER && isGroupedByItsKey(left) ? 0 : -1;
   }
 
   private boolean isGroupedByItsKey(Input side) {
@@ -344,8 +350,12 @@ final class ViewCompiler {
             .map(side -> new Input(side.edges(), side.placement(), filter.order()))
             .toList();
     Input rows = inputs.getFirst();
-    BoundFilter.Tables tables = new BoundFilter.Tables(newTable(true), newTable(false), newTable(false));
-    return add(new Node.Bounding(inputs, filter.inclusive(), tables), rows.types(), new Traits(rows.placement(), rows.traits().uniqueKey(), true))
+    BoundFilter.Tables tables =
+        new BoundFilter.Tables(newTable(true), newTable(false), newTable(false));
+    return add(
+            new Node.Bounding(inputs, filter.inclusive(), tables),
+            rows.types(),
+            new Traits(rows.placement(), rows.traits().uniqueKey(), true))
         .with(passed -> passed.project(filter.outputs()));
   }
 
@@ -425,7 +435,8 @@ final class ViewCompiler {
   /** A view that skips loses a group for good when its result fails. */
   private boolean climbs(Rel.TopN topN, List<Edge> rows) {
     // A row that climbs into a tie frees a dense rank for a loser, which the first layout forgot.
-    boolean freesPlaces = topN.ranking() == Rel.Ranking.DENSE_RANK && (topN.limit() > 1 || topN.offset() > 0);
+    boolean freesPlaces =
+        topN.ranking() == Rel.Ranking.DENSE_RANK && (topN.limit() > 1 || topN.offset() > 0);
     return rows.size() == 1
         && !(freesPlaces && view.layoutVersion() > 0)
         && !SkippedRows.areKept(view)

@@ -1,9 +1,8 @@
 package io.tidemark.dataflow.graph;
 
-import io.tidemark.storage.TableId;
-
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Relation;
+import io.tidemark.storage.TableId;
 import java.util.List;
 
 /**

@@ -1,7 +1,5 @@
 package io.tidemark.dataflow.graph;
 
-import org.jspecify.annotations.Nullable;
-
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Placeholders;
@@ -16,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles the views of one catalog, each once. */
 public final class ViewGraphs {
@@ -95,7 +94,9 @@ public final class ViewGraphs {
         Pipeline.identity(types));
   }
 
-  /** Returns the columns in which a view's rows differ, or null if none are known or it is no view. */
+  /**
+   * Returns the columns in which a view's rows differ, or null if none are known or it is no view.
+   */
   @Nullable List<Integer> uniqueKeyOfView(RelationId id) {
     return catalog.get(id) instanceof Relation.View view ? of(view).traits().uniqueKey() : null;
   }

@@ -1,19 +1,19 @@
 package io.tidemark.dataflow.graph;
 
-import java.util.List;
-import io.tidemark.dataflow.time.TimeCondition;
-import java.util.function.UnaryOperator;
 import io.tidemark.dataflow.pipeline.Exprs;
-import java.util.ArrayList;
 import io.tidemark.dataflow.pipeline.Pipeline;
-import java.util.LinkedHashSet;
-import java.util.BitSet;
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.Optional;
-import io.tidemark.plan.Rel;
+import io.tidemark.dataflow.time.TimeCondition;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * A cross join with too many constant rows to copy each event for all of them as it is read. What a
@@ -46,12 +46,16 @@ record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipeline> af
     int width = input.types().size();
     List<Expr> pair =
         Exprs.columnsOf(
-            Stream.concat(input.types().stream(), rows.getFirst().stream().map(Expr::type)).toList());
+            Stream.concat(input.types().stream(), rows.getFirst().stream().map(Expr::type))
+                .toList());
     List<Expr> joined = new ArrayList<>(pair);
     Collections.rotate(joined, constantsAreLeft ? -width : 0);
     List<Expr> outputs =
-        rel instanceof Rel.Project project ? Exprs.substitute(project.expressions(), joined) : joined;
-    Optional<Expr> condition = Optional.ofNullable(join.condition()).map(term -> term.substitute(joined));
+        rel instanceof Rel.Project project
+            ? Exprs.substitute(project.expressions(), joined)
+            : joined;
+    Optional<Expr> condition =
+        Optional.ofNullable(join.condition()).map(term -> term.substitute(joined));
 
     // A row that the condition drops must not fail in the projection.
     boolean hoists = condition.isEmpty();
@@ -63,7 +67,9 @@ record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipeline> af
     List<Expr> columns = Stream.concat(early.stream(), fixed.stream()).toList();
     List<List<Expr>> constants =
         rows.stream()
-            .map(row -> Exprs.substitute(fixed, Stream.concat(pair.stream().limit(width), row.stream()).toList()))
+            .map(row ->
+                Exprs.substitute(
+                    fixed, Stream.concat(pair.stream().limit(width), row.stream()).toList()))
             .toList();
     List<Expr> results = Expr.map(outputs, output -> over(columns, output));
     return Optional.of(
@@ -71,7 +77,10 @@ record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipeline> af
             new Rel.Project(input, early),
             new Rel.Values(constants, fixed.stream().map(Expr::type).toList()),
             copies ->
-                condition.map(term -> copies.filter(over(columns, term))).orElse(copies).project(results)));
+                condition
+                    .map(term -> copies.filter(over(columns, term)))
+                    .orElse(copies)
+                    .project(results)));
   }
 
   /** Finds the largest parts of an expression that can be computed on one side. */
@@ -94,7 +103,8 @@ record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipeline> af
    */
   private static boolean mayComeEarly(Expr expr, int width) {
     return !readsBelow(expr, width)
-        || (expr instanceof Expr.Call call && List.of("date_bin", "date_trunc").contains(call.function()));
+        || (expr instanceof Expr.Call call
+            && List.of("date_bin", "date_trunc").contains(call.function()));
   }
 
   private static boolean readsBelow(Expr expr, int width) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Tables that live on the heap and have no versions. It belongs to one thread. */
 public final class HeapShard implements ShardWriter {
   private final Map<TableId, NavigableMap<byte[], byte[]>> tables = new HashMap<>();
- private long scannedRows;
+  private long scannedRows;
 
   @Override
   public void get(TableId table, BytesVector keys, BytesVector values) {
@@ -67,9 +67,11 @@ public final class HeapShard implements ShardWriter {
       }
       keys.add(row.getKey());
       values.add(row.getValue());
-      count++; }
+      count++;
+    }
     scannedRows += count;
-    return count; }
+    return count;
+  }
 
   /** Returns how many rows all scans have read. */
   public long scannedRows() {

@@ -163,7 +163,10 @@ public final class Backlog {
   }
 
   void setHeavyCopies(long copies, ShardWriter state) {
-    write(HEAVY_COPIES, copies == 0 ? null : ByteBuffer.allocate(Long.BYTES).putLong(copies).array(), state);
+    write(
+        HEAVY_COPIES,
+        copies == 0 ? null : ByteBuffer.allocate(Long.BYTES).putLong(copies).array(),
+        state);
   }
 
   private byte @Nullable [] read(long number, ShardWriter state) {

@@ -1,28 +1,28 @@
 package io.tidemark.dataflow.join;
 
-import io.tidemark.types.SqlType;
-import java.util.List;
-import java.util.Arrays;
-import io.tidemark.types.codec.KeyCodec;
-import java.util.stream.IntStream;
-import io.tidemark.plan.SortKey;
-import io.tidemark.dataflow.scratch.Allowance;
-import java.util.function.Consumer;
-import io.tidemark.types.Batch;
-import io.tidemark.storage.KeyRange;
-import io.tidemark.storage.TableId;
-import java.util.BitSet;
-import io.tidemark.dataflow.bytes.KeyTable;
-import io.tidemark.storage.ShardWriter;
-import io.tidemark.dataflow.layout.CountedRows;
-import io.tidemark.types.BytesVector;
 import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.layout.CountedRows;
+import io.tidemark.dataflow.scratch.Allowance;
+import io.tidemark.plan.SortKey;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.codec.KeyCodec;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Passes on the rows whose value lies beyond their key's bound, as in {@code price > (SELECT
- * avg(price) …)}. The rows are stored in the order of their values, so a bound that moves reads only
- * those that it passes.
+ * avg(price) …)}. The rows are stored in the order of their values, so a bound that moves reads
+ * only those that it passes.
  */
 public final class BoundFilter {
   private static final int PAGE_ROWS = 1024;
@@ -49,8 +49,8 @@ public final class BoundFilter {
   public record Tables(TableId rows, TableId cuts, TableId unfinished) {}
 
   /**
-   * Creates a filter of rows that start with their key and their value. A bound is a key and a value
-   * too, and each key has one at most. Neither value is NULL.
+   * Creates a filter of rows that start with their key and their value. A bound is a key and a
+   * value too, and each key has one at most. Neither value is NULL.
    *
    * @param order the columns of the key and of the value, in which the rows that pass come last
    * @param inclusive whether a value that equals its bound passes
@@ -157,7 +157,8 @@ public final class BoundFilter {
       byte[] end = next.to() == null ? KeyRange.prefixed(key).to() : next.to();
       page.clear();
       counts.clear();
-      int found = state.scan(tables.rows, new KeyRange(next.from(), end), null, PAGE_ROWS, page, counts);
+      int found =
+          state.scan(tables.rows, new KeyRange(next.from(), end), null, PAGE_ROWS, page, counts);
       if (found > 0) {
         Batch passed = rows.decode(page, counts);
         long[] weights = new long[found];

@@ -1,13 +1,13 @@
 package io.tidemark.dataflow.join;
 
-import java.util.List;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import io.tidemark.storage.KeyRange;
 import io.tidemark.types.BytesVector;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.nio.ByteBuffer;
-import io.tidemark.storage.KeyRange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which of one key's ordered rows a {@link BoundFilter} has passed on, and which it should. Each is

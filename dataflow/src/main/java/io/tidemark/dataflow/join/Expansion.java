@@ -1,18 +1,18 @@
 package io.tidemark.dataflow.join;
 
-import io.tidemark.types.SqlType;
-import java.util.List;
-import io.tidemark.dataflow.scratch.Allowance;
-import java.util.function.Consumer;
-import io.tidemark.types.Batch;
-import io.tidemark.storage.TableId;
-import java.util.stream.Stream;
-import io.tidemark.expression.Evaluator;
-import io.tidemark.storage.ShardWriter;
-import io.tidemark.types.Vector;
-import io.tidemark.plan.Rel;
-import io.tidemark.plan.Expr;
 import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.scratch.Allowance;
+import io.tidemark.expression.Evaluator;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A cross join with many constant rows, as a hopping window with many steps has. Equal rows are

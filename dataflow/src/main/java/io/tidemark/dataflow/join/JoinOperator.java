@@ -1,21 +1,20 @@
 package io.tidemark.dataflow.join;
 
-import io.tidemark.storage.ShardReader;
-import io.tidemark.types.BytesVector;
-import java.util.Map;
 import io.tidemark.dataflow.bytes.RowFormat;
-
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.plan.Rel;
+import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -58,7 +57,9 @@ public final class JoinOperator {
       Rel.Join join,
       TableId leftTable,
       TableId rightTable,
-      List<Boolean> retracts, Map<Integer, Lookup> shared, FailedPairs failures) {
+      List<Boolean> retracts,
+      Map<Integer, Lookup> shared,
+      FailedPairs failures) {
     // A match that cannot go away settles a left row of EXISTS or NOT EXISTS for good.
     boolean forgetsMatched =
         !retracts.getLast()
@@ -78,7 +79,13 @@ public final class JoinOperator {
             leftTypes,
             join.leftKeys(),
             join.nullsMatch(),
-            tableOf(leftTable, leftTypes, join.leftKeys(), retracts.getFirst(), forgetsMatched, shared.get(0)),
+            tableOf(
+                leftTable,
+                leftTypes,
+                join.leftKeys(),
+                retracts.getFirst(),
+                forgetsMatched,
+                shared.get(0)),
             0,
             leftAlone);
     right =
@@ -86,7 +93,13 @@ public final class JoinOperator {
             join.right().types(),
             join.rightKeys(),
             join.nullsMatch(),
-            tableOf(rightTable, join.right().types(), join.rightKeys(), retracts.getLast(), false, shared.get(1)),
+            tableOf(
+                rightTable,
+                join.right().types(),
+                join.rightKeys(),
+                retracts.getLast(),
+                false,
+                shared.get(1)),
             leftTypes.size(),
             rightAlone);
     output = new JoinOutput(join.types());
@@ -99,7 +112,8 @@ public final class JoinOperator {
       List<SqlType> types,
       List<Integer> key,
       boolean retracts,
-      boolean forgetsMatched, @Nullable Lookup lookup) {
+      boolean forgetsMatched,
+      @Nullable Lookup lookup) {
     if (lookup != null) {
       return new SharedTable(table, lookup, new RowFormat(types, key));
     }

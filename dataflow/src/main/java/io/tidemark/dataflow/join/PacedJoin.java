@@ -1,10 +1,9 @@
 package io.tidemark.dataflow.join;
 
-import io.tidemark.dataflow.scratch.Lag;
-
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.dataflow.scratch.FanOutBudget;
+import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
@@ -31,11 +30,15 @@ public final class PacedJoin {
   private final Lag lag;
   private final Consumer<ViewError> errors;
   private final long maxCopies;
-  
 
   /** Creates a join that runs in so many shards. */
   public PacedJoin(
-      JoinOperator join, TableId backlog, Lag lag, FanOutBudget budget, int shardCount, Consumer<ViewError> errors) {
+      JoinOperator join,
+      TableId backlog,
+      Lag lag,
+      FanOutBudget budget,
+      int shardCount,
+      Consumer<ViewError> errors) {
     this.join = join;
     this.backlog = new Backlog(backlog);
     this.view = backlog.relation();
@@ -50,7 +53,12 @@ public final class PacedJoin {
    *
    * @param isLast whether the shard gets no other keys in this epoch
    */
-  public void process(List<Records> inputs, boolean isLast, long nowMicros, ShardWriter state, Consumer<Batch> output) {
+  public void process(
+      List<Records> inputs,
+      boolean isLast,
+      long nowMicros,
+      ShardWriter state,
+      Consumer<Batch> output) {
     backlog.load(state);
     if (backlog.isStopped()) {
       return;

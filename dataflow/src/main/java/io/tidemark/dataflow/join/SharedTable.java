@@ -1,16 +1,16 @@
 package io.tidemark.dataflow.join;
 
-import io.tidemark.storage.TableId;
-import io.tidemark.types.InvariantViolation;
-import org.jspecify.annotations.Nullable;
+import io.tidemark.dataflow.bytes.RowFormat;
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.bytes.Slices;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.storage.ShardWriter;
-import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.types.BytesVector;
-import io.tidemark.dataflow.bytes.Slices;
-import java.util.function.Predicate;
+import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
-import io.tidemark.dataflow.bytes.RowFormat;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.InvariantViolation;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A side that stores no rows, because an aggregate in the same shard has one for each join key. Any
@@ -76,7 +76,8 @@ final class SharedTable implements SideTable {
   }
 
   @Override
-  public @Nullable Position read(@Nullable Position from, ShardWriter state, Predicate<Page> pages) {
+  public @Nullable Position read(
+      @Nullable Position from, ShardWriter state, Predicate<Page> pages) {
     for (int row = 0; row < rows.size; row++) {
       page.describe(page.size(), keyOfRow[row], 1, 0);
       page.rows.addFrom(rows, row);

@@ -15,7 +15,6 @@ import io.tidemark.plan.ViewError;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
-import java.util.Arrays;
 import java.util.List;
 
 /** Passes on rows while their conditions on {@code now()} hold, and remembers when that changes. */
@@ -23,7 +22,7 @@ final class ExpiringRunner implements NodeRunner {
   private final RelationId view;
   private final Allowance allowance;
   private final ErrorLog errors;
- private final int costPerByte;
+  private final int costPerByte;
   private final CountedRows arriving;
   private final CountedRows leaving;
   private final Lifetimes lifetimes;
@@ -35,7 +34,7 @@ final class ExpiringRunner implements NodeRunner {
     view = node.table().relation();
     allowance = new Allowance(budget, view);
     this.errors = errors;
- costPerByte = node.retractable() ? Allowance.ORDERED_ROW_COST : 1;
+    costPerByte = node.retractable() ? Allowance.ORDERED_ROW_COST : 1;
     arriving = new CountedRows(node.input().types(), node.input().key());
     leaving = new CountedRows(node.outputTypes(), List.of());
     lifetimes = new Lifetimes(node.conditions(), node.outputTypes().size());
@@ -68,7 +67,8 @@ final class ExpiringRunner implements NodeRunner {
     appointments.clear();
     presentCounts.clear();
     for (int row = 0; row < batch.size(); row++) {
-      boolean isThere = lifetimes.schedule(batch, row, agenda.clockOf(rows, row, now), appointments);
+      boolean isThere =
+          lifetimes.schedule(batch, row, agenda.clockOf(rows, row, now), appointments);
       Counts.append(presentCounts, isThere ? batch.weight(row) : 0);
     }
     agenda.add(appointments, rows, now, turn.state());

@@ -1,19 +1,19 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.pipeline.PipelineRunner;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import io.tidemark.dataflow.graph.Edge;
-import io.tidemark.types.RelationId;
 import io.tidemark.dataflow.join.JoinOperator;
-import io.tidemark.types.BytesVector;
-import io.tidemark.types.Batch;
+import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.storage.ShardReader;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the rows that an aggregate has sent along an edge, by reading its table again. */
 final class GroupLookup implements JoinOperator.Lookup {
   private final RelationId view;
- private final StoredRows groups;
+  private final StoredRows groups;
 
   /** Rows that fail were counted when they came, so they are just left out. */
   private final PipelineRunner edge;
@@ -29,7 +29,10 @@ final class GroupLookup implements JoinOperator.Lookup {
 
   /** Hides the rows of another view that this one is building from and has not got yet. */
   void beginTurn(NodeRunner.Turn turn) {
-    loaded = view.equals(groups.table().relation()) ? null : Loader.loadedKeys(view, groups.table(), turn);
+    loaded =
+        view.equals(groups.table().relation())
+            ? null
+            : Loader.loadedKeys(view, groups.table(), turn);
   }
 
   @Override

@@ -8,7 +8,6 @@ import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.graph.Schedule;
-import io.tidemark.dataflow.join.Backlog;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.plan.Catalog;
@@ -169,12 +168,15 @@ public final class Lane implements Dataflow {
     } else {
       audience.tuneIn(schedule.routesFrom(task), _ -> true);
     }
-    
+
     Passes.forEach(
         task.node(),
         inputs,
         shardCount,
-        (pass, isLast) -> wiring.runner(task, Passes.recordCount(pass)).run(new NodeRunner.Turn(shard, state, epoch, isLast), pass, audience));
+        (pass, isLast) ->
+            wiring
+                .runner(task, Passes.recordCount(pass))
+                .run(new NodeRunner.Turn(shard, state, epoch, isLast), pass, audience));
     wiring.settle();
   }
 

@@ -1,7 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.function.Predicate;
-
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Dataflow.Phase;
 import io.tidemark.dataflow.graph.Route;
@@ -19,6 +17,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +79,8 @@ record Loader(
   }
 
   /** Returns which keys of a table a view has got after this epoch's part, or null if all. */
-  static @Nullable Predicate<byte[]> loadedKeys(RelationId view, TableId table, NodeRunner.Turn turn) {
+  static @Nullable Predicate<byte[]> loadedKeys(
+      RelationId view, TableId table, NodeRunner.Turn turn) {
     return switch (turn.epoch().backfill().phase(view, turn.shard())) {
       case LIVE -> null;
       case WAITING -> _ -> false;
@@ -98,7 +98,7 @@ record Loader(
   private static Optional<byte[]> lastLoaded(RelationId view, TableId table, ShardWriter state) {
     BytesVector value = new BytesVector();
     state.get(progressOf(view), progressKey(table), value);
- return value.isNull(0) ? Optional.empty() : Optional.of(value.bytes(0));
+    return value.isNull(0) ? Optional.empty() : Optional.of(value.bytes(0));
   }
 
   private Set<RelationId> viewsIn(Phase phase) {

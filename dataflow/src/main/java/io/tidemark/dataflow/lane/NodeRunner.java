@@ -1,7 +1,6 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.Dataflow;
-
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.storage.ShardWriter;
 import java.util.List;

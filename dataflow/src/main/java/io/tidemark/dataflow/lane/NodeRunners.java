@@ -1,23 +1,14 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.Map;
-
-import io.tidemark.dataflow.graph.ViewGraph;
-import io.tidemark.dataflow.scratch.Lag;
-import io.tidemark.dataflow.join.Expansion;
-import io.tidemark.dataflow.join.Backlog;
-import io.tidemark.dataflow.join.BoundFilter;
-import io.tidemark.dataflow.scratch.Allowance;
-import io.tidemark.storage.TableId;
-import io.tidemark.storage.ShardWriter;
-import io.tidemark.dataflow.graph.Input;
-import io.tidemark.dataflow.topn.LongLists;
-
-import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.graph.Input;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.graph.Placement;
 import io.tidemark.dataflow.graph.Schedule;
+import io.tidemark.dataflow.graph.ViewGraph;
+import io.tidemark.dataflow.join.Backlog;
+import io.tidemark.dataflow.join.BoundFilter;
+import io.tidemark.dataflow.join.Expansion;
 import io.tidemark.dataflow.join.JoinOperator;
 import io.tidemark.dataflow.join.PacedJoin;
 import io.tidemark.dataflow.layout.GroupReader;
@@ -25,16 +16,22 @@ import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
+import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.dataflow.scratch.FanOutBudget;
+import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.dataflow.topn.AppendedTopN;
 import io.tidemark.dataflow.topn.CandidateFilter;
 import io.tidemark.dataflow.topn.CandidateFunnel;
 import io.tidemark.dataflow.topn.CandidateMerge;
+import io.tidemark.dataflow.topn.LongLists;
 import io.tidemark.dataflow.topn.SharedThreshold;
 import io.tidemark.dataflow.topn.TopNOperator;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import java.util.List;
+import java.util.Map;
 
 /** Makes the runner of each kind of node. */
 record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut, int shardCount) {
@@ -59,8 +56,8 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut, int 
       case Node.Resifting node -> new OperatorRunner(node, filter(task, node.sifting())::obey);
       case Node.Listing node -> new ListingRunner(task, node);
       case Node.Ranking node -> ranking(node);
- case Node.Bounding node -> bounding(node);
- case Node.Expanding node -> expanding(node);
+      case Node.Bounding node -> bounding(node);
+      case Node.Expanding node -> expanding(node);
     };
   }
 
@@ -82,8 +79,10 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut, int 
   static boolean hasBacklog(Node node, ShardWriter state) {
     return switch (node) {
       case Node.Joining join -> Backlog.exists(join.backlog(), state);
-      case Node.Bounding bounding -> Lag.exists(ViewGraph.lagTable(bounding.tables().rows()), state);
-      case Node.Ranking _, Node.Expanding _ -> Lag.exists(ViewGraph.lagTable(((Node.Unary) node).table()), state);
+      case Node.Bounding bounding ->
+          Lag.exists(ViewGraph.lagTable(bounding.tables().rows()), state);
+      case Node.Ranking _, Node.Expanding _ ->
+          Lag.exists(ViewGraph.lagTable(((Node.Unary) node).table()), state);
       default -> false;
     };
   }
@@ -98,9 +97,19 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut, int 
       return new OperatorRunner(node, new CandidateMerge(node.topN(), table));
     }
     LongLists lists =
-        new LongLists(node.topN(), table, ViewGraph.segmentTable(table), node.forgetsLosers(), LongLists.SEGMENT_ROWS, new Allowance(fanOut, table.relation()));
+        new LongLists(
+            node.topN(),
+            table,
+            ViewGraph.segmentTable(table),
+            node.forgetsLosers(),
+            LongLists.SEGMENT_ROWS,
+            new Allowance(fanOut, table.relation()));
     NodeRunner ranking =
-        new OperatorRunner(node, node.forgetsLosers() ? new AppendedTopN(node.topN(), table, lists) : new TopNOperator(node.topN(), table, lists));
+        new OperatorRunner(
+            node,
+            node.forgetsLosers()
+                ? new AppendedTopN(node.topN(), table, lists)
+                : new TopNOperator(node.topN(), table, lists));
     Lag lag = lagOf(table);
     return (turn, inputs, audience) -> {
       lists.begin(turn.state(), audience::publish);
@@ -112,17 +121,34 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut, int 
   private NodeRunner bounding(Node.Bounding node) {
     Input rows = node.inputs().getFirst();
     TableId table = node.tables().rows();
-    BoundFilter filter = new BoundFilter(rows.types(), rows.key(), node.inclusive(), node.tables(), new Allowance(fanOut, table.relation()));
+    BoundFilter filter =
+        new BoundFilter(
+            rows.types(),
+            rows.key(),
+            node.inclusive(),
+            node.tables(),
+            new Allowance(fanOut, table.relation()));
     Lag lag = lagOf(table);
     return (turn, inputs, audience) ->
-        lag.note(filter.process(inputs.getFirst(), inputs.getLast(), turn.state(), audience::publish), turn.timeMicros(), turn.state());
+        lag.note(
+            filter.process(inputs.getFirst(), inputs.getLast(), turn.state(), audience::publish),
+            turn.timeMicros(),
+            turn.state());
   }
 
   private NodeRunner expanding(Node.Expanding node) {
-    Expansion expansion = new Expansion(node.input().types(), node.constants(), node.table(), new Allowance(fanOut, node.table().relation()));
+    Expansion expansion =
+        new Expansion(
+            node.input().types(),
+            node.constants(),
+            node.table(),
+            new Allowance(fanOut, node.table().relation()));
     Lag lag = lagOf(node.table());
     return (turn, inputs, audience) ->
-        lag.note(expansion.process(inputs.getFirst(), turn.state(), audience::publish), turn.timeMicros(), turn.state());
+        lag.note(
+            expansion.process(inputs.getFirst(), turn.state(), audience::publish),
+            turn.timeMicros(),
+            turn.state());
   }
 
   private GroupLookup lookupOf(RelationId view, Edge edge) {
@@ -132,19 +158,26 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut, int 
   private NodeRunner join(RelationId view, Node.Joining node) {
     List<SqlType> pairTypes =
         node.inputs().stream().flatMap(side -> side.types().stream()).toList();
-    GroupLookup lookup = node.sharedSide() < 0 ? null : lookupOf(view, node.inputs().get(node.sharedSide()).edges().getFirst());
-    JoinOperator join = new JoinOperator(
+    GroupLookup lookup =
+        node.sharedSide() < 0
+            ? null
+            : lookupOf(view, node.inputs().get(node.sharedSide()).edges().getFirst());
+    JoinOperator join =
+        new JoinOperator(
             node.join(),
             node.tables().getFirst(),
             node.tables().getLast(),
-            node.retracts(), lookup == null ? Map.of() : Map.of(node.sharedSide(), lookup),
+            node.retracts(),
+            lookup == null ? Map.of() : Map.of(node.sharedSide(), lookup),
             (pairs, row, error) ->
                 errors.add(
                     view,
                     error,
                     () -> ErrorLog.describe(pairTypes, pairs, row),
                     pairs.weight(row)));
-    PacedJoin paced = new PacedJoin(join, node.backlog(), lagOf(node.backlog()), fanOut, shardCount, errors::addCondition);
+    PacedJoin paced =
+        new PacedJoin(
+            join, node.backlog(), lagOf(node.backlog()), fanOut, shardCount, errors::addCondition);
     return (turn, inputs, audience) -> {
       if (lookup != null) {
         lookup.beginTurn(turn);

@@ -1,7 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.function.BiConsumer;
-
 import io.tidemark.dataflow.exchange.Partitioner;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Input;
@@ -9,7 +7,7 @@ import io.tidemark.dataflow.graph.Node;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -33,7 +31,10 @@ final class Passes {
     return count;
   }
 
-  /** Hands over all records, with those that the node must see together in the same call. Each call says whether it is the last. */
+  /**
+   * Hands over all records, with those that the node must see together in the same call. Each call
+   * says whether it is the last.
+   */
   static void forEach(
       Node node, List<Records> inputs, int shardCount, BiConsumer<List<Records>, Boolean> pass) {
     int passes = recordCount(inputs) / RECORDS_PER_PASS;
@@ -76,7 +77,12 @@ final class Passes {
 
   private static Partitioner partitioner(Node node, Input input, int parts) {
     return switch (node) {
-      case Node.Grouping _, Node.Storing _, Node.Appending _, Node.Repeating _, Node.Expanding _,  Node.Expiring _ ->
+      case Node.Grouping _,
+          Node.Storing _,
+          Node.Appending _,
+          Node.Repeating _,
+          Node.Expanding _,
+          Node.Expiring _ ->
           Partitioner.byWholeKey(parts);
       default -> Wiring.byShardColumns(input, parts);
     };

@@ -1,7 +1,6 @@
 package io.tidemark.dataflow.scratch;
 
 import io.tidemark.types.BytesVector;
-
 import io.tidemark.types.RelationId;
 
 /**
@@ -24,7 +23,7 @@ public final class Allowance {
   private final FanOutBudget budget;
   private final RelationId view;
   private long freeBytes;
- private long turnBytes;
+  private long turnBytes;
 
   public Allowance(FanOutBudget budget, RelationId view) {
     this.budget = budget;
@@ -41,8 +40,8 @@ public final class Allowance {
   }
 
   public void beginTurn() {
- freeBytes = 0;
- turnBytes = MAX_TURN_BYTES;
+    freeBytes = 0;
+    turnBytes = MAX_TURN_BYTES;
   }
 
   public void countInput(long bytes) {
@@ -71,7 +70,7 @@ public final class Allowance {
   public boolean pay(long bytes) {
     if (bytes > freeBytes) {
       budget.spend(view, bytes - freeBytes);
- turnBytes -= bytes - freeBytes;
+      turnBytes -= bytes - freeBytes;
     }
     freeBytes = Math.max(0, freeBytes - bytes);
     return isLeft();

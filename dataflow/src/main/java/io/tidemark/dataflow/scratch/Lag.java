@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.scratch;
 
-import io.tidemark.types.Timestamps;
-import io.tidemark.storage.TableId;
-import io.tidemark.storage.ShardWriter;
-import io.tidemark.types.BytesVector;
-import io.tidemark.storage.ShardReader;
-import io.tidemark.plan.ViewError;
 import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.plan.ViewError;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Timestamps;
 import java.util.function.Consumer;
 
 /**

@@ -20,7 +20,7 @@ public abstract sealed class Agenda permits RowAgenda, ChunkAgenda {
 
   Agenda(TableId table) {
     this.table = table;
- progressKey.add(new byte[1]);
+    progressKey.add(new byte[1]);
   }
 
   /** Adds changes that are due after now. */
@@ -42,13 +42,15 @@ public abstract sealed class Agenda permits RowAgenda, ChunkAgenda {
   }
 
   /**
-   * Fills the keys and values with the entries up to a time, until a page is answered with false.
+   * Fills the keys and values with the entries after a key, which may be empty, and up to a time,
+   * until a page is answered with false.
    */
-  final boolean forEachPage(long nowMicros, int pageSize, ShardWriter state, BooleanSupplier page) {
+  final boolean forEachPage(
+      byte[] lastTaken, long nowMicros, int pageSize, ShardWriter state, BooleanSupplier page) {
     byte[] end = new byte[Varints.MAX_BYTES];
     KeyRange range =
         new KeyRange(new byte[] {1}, Arrays.copyOf(end, Varints.write(end, 0, nowMicros + 1)));
-    byte[] after = null;
+    byte[] after = lastTaken.length == 0 ? null : lastTaken;
     do {
       keys.clear();
       values.clear();

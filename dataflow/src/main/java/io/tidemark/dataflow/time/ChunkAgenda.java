@@ -29,7 +29,7 @@ public final class ChunkAgenda extends Agenda {
 
   private final KeyTable seconds = new KeyTable();
   private final byte[] second = new byte[Long.BYTES];
-  
+
   private final BytesVector found = new BytesVector();
   private final BytesVector dueRows = new BytesVector();
   private final BytesVector dueCounts = new BytesVector();
@@ -40,7 +40,6 @@ public final class ChunkAgenda extends Agenda {
 
   public ChunkAgenda(TableId table) {
     super(table);
-    
   }
 
   @Override
@@ -120,6 +119,7 @@ public final class ChunkAgenda extends Agenda {
     partlyTaken = false;
     boolean level =
         forEachPage(
+            new byte[0],
             nowMicros,
             PAGE_CHUNKS,
             state,

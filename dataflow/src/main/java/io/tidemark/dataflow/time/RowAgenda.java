@@ -1,8 +1,5 @@
 package io.tidemark.dataflow.time;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
@@ -10,22 +7,31 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.BiPredicate;
 
 /**
  * Has a key for each time and row, so that retracting a row frees its entries at once.
  *
- * <p>While entries are overdue, one more key holds the last that was taken. The agenda's own clock
- * then stands there, so that a retraction finds its row just as the output has it.
+ * <p>One more key holds whether entries are overdue, and an entry that has been taken. Scans start
+ * there, since deleted keys stay in their way for a while. If entries are overdue it is the last
+ * that was taken, and the agenda's own clock stands there, so that a retraction finds its row just
+ * as the output has it.
  */
 public final class RowAgenda extends Agenda {
   private static final int PAGE_ROWS = 1024;
+
+  /** A scan steps over this many deleted keys faster than its start can be stored. */
+  private static final int MIN_SKIPPED_ROWS = 16;
 
   private final KeyTable distinct = new KeyTable();
   private final BytesVector scratch = new BytesVector();
   private int[] numbers = {};
   private long[] sums = {};
-  private byte @Nullable [] lastTaken;
+  private byte[] lastTaken = {};
+  private long takenRows;
+  private boolean isBehind;
 
   public RowAgenda(TableId table) {
     super(table);
@@ -64,19 +70,20 @@ public final class RowAgenda extends Agenda {
   public int takeDue(long nowMicros, ShardWriter state, BiPredicate<BytesVector, BytesVector> due) {
     scratch.clear();
     state.get(table, progressKey, scratch);
-    boolean wasLevel = scratch.isNull(0);
-    boolean level = forEachPage(nowMicros, PAGE_ROWS, state, () -> takePage(state, due));
-    lastTaken = level ? null : keys.bytes(keys.size - 1);
-    if (!level || !wasLevel) {
+    byte[] before = scratch.isNull(0) ? new byte[1] : scratch.bytes(0);
+    lastTaken = Arrays.copyOfRange(before, 1, before.length);
+    takenRows = 0;
+    isBehind = !forEachPage(lastTaken, nowMicros, PAGE_ROWS, state, () -> takePage(state, due));
+    if (isBehind || before[0] != 0 || takenRows >= MIN_SKIPPED_ROWS) {
       scratch.clear();
-      if (lastTaken == null) {
-        scratch.addNull();
-      } else {
-        scratch.add(lastTaken);
-      }
+      scratch.add(
+          ByteBuffer.allocate(1 + lastTaken.length)
+              .put((byte) (isBehind ? 1 : 0))
+              .put(lastTaken)
+              .array());
       state.put(table, progressKey, scratch);
     }
-    return Boolean.compare(wasLevel, level);
+    return (isBehind ? 1 : 0) - before[0];
   }
 
   private boolean takePage(ShardWriter state, BiPredicate<BytesVector, BytesVector> due) {
@@ -85,6 +92,8 @@ public final class RowAgenda extends Agenda {
       int start = Varints.skip(keys.data, keys.starts[row]);
       scratch.add(keys.data, start, keys.starts[row] + keys.lengths[row] - start);
     }
+    lastTaken = keys.bytes(keys.size - 1);
+    takenRows += keys.size;
     boolean goesOn = due.test(scratch, values);
     for (int row = 0; row < keys.size; row++) {
       values.setNull(row);
@@ -95,13 +104,18 @@ public final class RowAgenda extends Agenda {
 
   @Override
   public long clockOf(BytesVector rows, int row, long nowMicros) {
-    if (lastTaken == null) {
+    if (!isBehind) {
       return nowMicros;
     }
     int start = rows.starts[row];
     int order =
         Arrays.compareUnsigned(
-            rows.data, start, start + rows.lengths[row], lastTaken, Varints.skip(lastTaken, 0), lastTaken.length);
+            rows.data,
+            start,
+            start + rows.lengths[row],
+            lastTaken,
+            Varints.skip(lastTaken, 0),
+            lastTaken.length);
     return Varints.read(lastTaken, 0) - (order <= 0 ? 0 : 1);
   }
 }

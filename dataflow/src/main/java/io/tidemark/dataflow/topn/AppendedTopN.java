@@ -1,22 +1,18 @@
 package io.tidemark.dataflow.topn;
 
-import io.tidemark.dataflow.bytes.Slices;
-import org.jspecify.annotations.Nullable;
-
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.bytes.Counts;
-import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.bytes.Slices;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.codec.KeyCodec;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A top-N over rows that are never retracted, or only to come again in a better place. A row that
@@ -34,7 +30,7 @@ public final class AppendedTopN implements Operator {
   private final SortedFormat format;
   private final Standings standings;
   private final Partitions partitions;
- private final @Nullable LongLists longLists;
+  private final @Nullable LongLists longLists;
   private final List<Integer> contenders = new ArrayList<>();
   private final BytesVector writtenRows = new BytesVector();
   private final BytesVector writtenCounts = new BytesVector();
@@ -78,7 +74,8 @@ public final class AppendedTopN implements Operator {
     writtenCounts.clear();
     for (int partition = 0; partition < partitions.size(); partition++) {
       chooseContenders(partitions.last(partition));
-      if (standings.takeBackIfShort(partitions, partition, rows, longLists, state, this::addLeader)) {
+      if (standings.takeBackIfShort(
+          partitions, partition, rows, longLists, state, this::addLeader)) {
         settle();
       }
     }

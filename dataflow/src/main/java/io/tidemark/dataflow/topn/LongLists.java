@@ -1,25 +1,25 @@
 package io.tidemark.dataflow.topn;
 
-import java.util.List;
-import io.tidemark.dataflow.bytes.Slices;
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.dataflow.scratch.Allowance;
-import java.util.function.Consumer;
-import io.tidemark.types.Batch;
-import io.tidemark.storage.KeyRange;
-import io.tidemark.storage.TableId;
-import io.tidemark.storage.ShardWriter;
-import io.tidemark.plan.Rel;
-import io.tidemark.types.BytesVector;
 import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.dataflow.bytes.Slices;
+import io.tidemark.dataflow.scratch.Allowance;
+import io.tidemark.plan.Rel;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ranks the partitions that have too many leaders to read them all at each change, such as a
- * million ties. Their leaders are summed up in {@link Segment}s, and rows after the last segment are
- * not in the output.
+ * million ties. Their leaders are summed up in {@link Segment}s, and rows after the last segment
+ * are not in the output.
  *
  * <p>A change touches only its own segment. Then the summaries tell which other segments' output is
  * out of date, and those are put right for as long as the allowance lasts.
@@ -131,7 +131,8 @@ public final class LongLists {
         to++;
       }
       if (to > from) {
-        change(partition, after, segment, edits(Arrays.copyOfRange(sorted, from, to), state), state);
+        change(
+            partition, after, segment, edits(Arrays.copyOfRange(sorted, from, to), state), state);
       }
       from = to;
       after = segment.lastKey;
@@ -149,8 +150,7 @@ public final class LongLists {
   }
 
   /** Some rows with their new counts, and by how much those differ from the stored ones. */
-  private record Edits(
-      BytesVector keys, BytesVector counts, long[] differences, int moreRows) {
+  private record Edits(BytesVector keys, BytesVector counts, long[] differences, int moreRows) {
     void store(TableId table, ShardWriter state) {
       state.put(table, keys, counts);
     }
@@ -326,7 +326,7 @@ public final class LongLists {
         return false;
       }
       Ranker.Position start = ranker.position();
-      readTail(partition, covered, limit, state);
+      readAfter(partition, lastKeyOf(covered), limit, state);
       Segment open =
           covered.isEmpty() || covered.getLast().distinctRows >= segmentRows
               ? new Segment(topN.ranking(), start, partition)
@@ -357,8 +357,10 @@ public final class LongLists {
   }
 
   private boolean forgetTail(byte[] partition, List<Segment> covered, ShardWriter state) {
+    byte[] after = lastKeyOf(covered);
     do {
-      readTail(partition, covered, segmentRows, state);
+      readAfter(partition, after, segmentRows, state);
+      after = page.size == 0 ? null : page.bytes(page.size - 1);
       for (int row = 0; row < page.size; row++) {
         counts.setNull(row);
       }
@@ -368,10 +370,13 @@ public final class LongLists {
     return page.size < segmentRows;
   }
 
-  private void readTail(byte[] partition, List<Segment> covered, int limit, ShardWriter state) {
+  private static byte @Nullable [] lastKeyOf(List<Segment> covered) {
+    return covered.isEmpty() ? null : covered.getLast().lastKey;
+  }
+
+  private void readAfter(byte[] partition, byte @Nullable [] after, int limit, ShardWriter state) {
     page.clear();
     counts.clear();
-    byte[] after = covered.isEmpty() ? null : covered.getLast().lastKey;
     state.scan(rows, KeyRange.prefixed(partition), after, limit, page, counts);
   }
 

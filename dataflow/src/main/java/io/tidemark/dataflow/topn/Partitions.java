@@ -1,13 +1,13 @@
 package io.tidemark.dataflow.topn;
 
-import java.util.Arrays;
-import io.tidemark.types.codec.KeyCodec;
 import io.tidemark.dataflow.bytes.KeyTable;
-import io.tidemark.types.Vector;
-import io.tidemark.plan.Rel;
-import io.tidemark.types.BytesVector;
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.plan.Rel;
 import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Vector;
+import io.tidemark.types.codec.KeyCodec;
+import java.util.Arrays;
 
 /** The rows of one batch, chained by their partition from the last to the first. */
 final class Partitions {

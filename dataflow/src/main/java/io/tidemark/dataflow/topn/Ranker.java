@@ -3,7 +3,6 @@ package io.tidemark.dataflow.topn;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.plan.Rel;
 import io.tidemark.types.BytesVector;
-import org.jspecify.annotations.Nullable;
 
 /** Numbers the rows of one partition as they come in order. */
 final class Ranker {
@@ -15,7 +14,6 @@ final class Ranker {
   private long place;
 
   /** How far a ranking has come: its rows so far, the last one's place, and what ties with that. */
-  
   record Position(long rowsSeen, long place, byte[] group) {
     static final Position START = new Position(0, 0, new byte[0]);
   }

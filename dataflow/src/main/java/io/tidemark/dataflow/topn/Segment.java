@@ -1,10 +1,10 @@
 package io.tidemark.dataflow.topn;
 
-import java.util.List;
-import java.util.Arrays;
 import io.tidemark.plan.Rel;
 import io.tidemark.types.BytesVector;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * A summary of some neighbouring rows of a partition: those after the previous segment's, up to a
@@ -46,8 +46,7 @@ final class Segment {
 
   /** Returns whether {@link #resize} keeps the summary true when this row comes or goes. */
   boolean absorbs(BytesVector rows, int row) {
-    return ranking == Rel.Ranking.ROW_NUMBER
-        || (groups == 1 && Ranker.isIn(firstGroup, rows, row));
+    return ranking == Rel.Ranking.ROW_NUMBER || (groups == 1 && Ranker.isIn(firstGroup, rows, row));
   }
 
   void resize(int moreRows, long moreCopies) {
@@ -57,7 +56,9 @@ final class Segment {
   }
 
   long firstPlace(Ranker.Position start) {
-    if (ranking != Rel.Ranking.ROW_NUMBER && Arrays.equals(start.group(), firstGroup) && start.rowsSeen() > 0) {
+    if (ranking != Rel.Ranking.ROW_NUMBER
+        && Arrays.equals(start.group(), firstGroup)
+        && start.rowsSeen() > 0) {
       return start.place();
     }
     return 1 + (ranking == Rel.Ranking.DENSE_RANK ? start.place() : start.rowsSeen());
@@ -66,7 +67,8 @@ final class Segment {
   long lastPlace(Ranker.Position start) {
     return switch (ranking) {
       case ROW_NUMBER -> start.rowsSeen() + copies;
-      case RANK -> groups == 1 ? firstPlace(start) : start.rowsSeen() + copies - lastGroupCopies + 1;
+      case RANK ->
+          groups == 1 ? firstPlace(start) : start.rowsSeen() + copies - lastGroupCopies + 1;
       case DENSE_RANK -> firstPlace(start) + groups - 1;
     };
   }

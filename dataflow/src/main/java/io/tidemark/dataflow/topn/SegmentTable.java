@@ -1,15 +1,15 @@
 package io.tidemark.dataflow.topn;
 
-import java.util.List;
-import io.tidemark.storage.TableId;
-import java.util.Arrays;
-import io.tidemark.storage.ShardWriter;
-import java.util.ArrayList;
 import io.tidemark.plan.Rel;
-import io.tidemark.types.BytesVector;
-import org.jspecify.annotations.Nullable;
-import java.nio.ByteBuffer;
 import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores what {@link LongLists} knows in one ordered table. A key's first byte says what follows: a
@@ -95,6 +95,7 @@ record SegmentTable(TableId table, Rel.Ranking ranking) {
   }
 
   private static byte[] withoutKind(BytesVector keys, int row) {
-    return Arrays.copyOfRange(keys.data, keys.starts[row] + 1, keys.starts[row] + keys.lengths[row]);
+    return Arrays.copyOfRange(
+        keys.data, keys.starts[row] + 1, keys.starts[row] + keys.lengths[row]);
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.topn;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.bytes.Counts;
@@ -15,6 +14,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the leading rows of partitions from an ordered table, and sums up how the output changes.
@@ -35,7 +35,7 @@ final class Standings {
   private final BytesVector page = new BytesVector();
   private final BytesVector counts = new BytesVector();
   private byte[] placed = {};
- private long[] places = {};
+  private long[] places = {};
 
   Standings(Rel.TopN topN, TableId table, SortedFormat format) {
     this.topN = topN;
@@ -62,13 +62,18 @@ final class Standings {
   }
 
   /**
-   * Takes a partition's stored leaders out of the output, and shows each to the visitor. If there are
-   * many, the long lists get the partition's changes instead, and this returns false.
+   * Takes a partition's stored leaders out of the output, and shows each to the visitor. If there
+   * are many, the long lists get the partition's changes instead, and this returns false.
    *
    * @param encoded the rows of the partitions' batch
    */
   boolean takeBackIfShort(
-      Partitions partitions, int partition, BytesVector encoded, @Nullable LongLists lists, ShardWriter state, Visitor visitor) {
+      Partitions partitions,
+      int partition,
+      BytesVector encoded,
+      @Nullable LongLists lists,
+      ShardWriter state,
+      Visitor visitor) {
     byte[] key = partitions.key(partition);
     if (lists == null) {
       return tallyStored(state, key, Integer.MAX_VALUE, -1, visitor);
@@ -79,7 +84,9 @@ final class Standings {
       }
       lists.adoptShown(key, state);
     }
-    for (int row = partitions.last(partition); row != Partitions.NONE; row = partitions.before(row)) {
+    for (int row = partitions.last(partition);
+        row != Partitions.NONE;
+        row = partitions.before(row)) {
       lists.add(encoded, row, partitions.weight(row));
     }
     lists.apply(key, state);
@@ -95,18 +102,23 @@ final class Standings {
   }
 
   /**
-   * Tallies a partition's stored leaders with this sign, and shows each to the visitor. If there are
-   * too many distinct ones it does neither, and returns false.
+   * Tallies a partition's stored leaders with this sign, and shows each to the visitor. If there
+   * are too many distinct ones it does neither, and returns false.
    */
-  private boolean tallyStored(ShardWriter state, byte[] partition, int maxRows, int sign, Visitor visitor) {
+  private boolean tallyStored(
+      ShardWriter state, byte[] partition, int maxRows, int sign, Visitor visitor) {
     KeyRange range = KeyRange.prefixed(partition);
     Ranker ranker = newRanker();
     page.clear();
     counts.clear();
     // A ranking with ties is done only once it has seen a loser.
-    int limit = Math.clamp(lastPlace, 1, MAX_PAGE_ROWS) + (topN.ranking() == Rel.Ranking.ROW_NUMBER ? 0 : 1);
+    int limit =
+        Math.clamp(lastPlace, 1, MAX_PAGE_ROWS)
+            + (topN.ranking() == Rel.Ranking.ROW_NUMBER ? 0 : 1);
     int leaders = 0;
-    for (boolean more = true; more && !ranker.isDone(); limit = Math.min(2 * limit, MAX_PAGE_ROWS)) {
+    for (boolean more = true;
+        more && !ranker.isDone();
+        limit = Math.min(2 * limit, MAX_PAGE_ROWS)) {
       byte[] after = page.size == 0 ? null : page.bytes(page.size - 1);
       more = state.scan(table, range, after, limit, page, counts) == limit;
       places = Scratch.atLeast(places, page.size);
@@ -151,7 +163,7 @@ final class Standings {
       }
     } else if (before < last) {
       add(rows, row, place, sign * (last - before));
- }
+    }
   }
 
   /** Tallies a partition's list of rows. */

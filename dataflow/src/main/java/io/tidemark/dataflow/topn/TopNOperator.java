@@ -1,23 +1,20 @@
 package io.tidemark.dataflow.topn;
 
-import org.jspecify.annotations.Nullable;
-import java.util.BitSet;
-
 import io.tidemark.dataflow.Operator;
-import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.SortKey;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.codec.KeyCodec;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps all its input in an ordered table. For each partition that changes it reads the leading
@@ -31,7 +28,7 @@ public final class TopNOperator implements Operator {
   private final SortedFormat format;
   private final Partitions partitions;
   private final Tally changes = new Tally();
- private final @Nullable LongLists longLists;
+  private final @Nullable LongLists longLists;
 
   /** Creates an operator whose state is this ordered table, for partitions with few leaders. */
   public TopNOperator(Rel.TopN topN, TableId table) {
@@ -78,15 +75,19 @@ public final class TopNOperator implements Operator {
     BytesVector encoded = format.encode(input);
     BitSet shortOnes = new BitSet();
     for (int partition = 0; partition < partitions.size(); partition++) {
-      if (standings.takeBackIfShort(partitions, partition, encoded, longLists, state, (_, _, _) -> {})) {
+      if (standings.takeBackIfShort(
+          partitions, partition, encoded, longLists, state, (_, _, _) -> {})) {
         shortOnes.set(partition);
-        for (int row = partitions.last(partition); row != Partitions.NONE; row = partitions.before(row)) {
+        for (int row = partitions.last(partition);
+            row != Partitions.NONE;
+            row = partitions.before(row)) {
           changes.add(encoded, row, input.weight(row));
         }
       }
     }
     changes.applyTo(table, state);
-    shortOnes.stream().forEach(partition -> standings.show(partitions.key(partition), longLists, state));
+    shortOnes.stream()
+        .forEach(partition -> standings.show(partitions.key(partition), longLists, state));
     standings.emit(output);
   }
 }

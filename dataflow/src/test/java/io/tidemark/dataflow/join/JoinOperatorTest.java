@@ -1,22 +1,18 @@
 package io.tidemark.dataflow.join;
 
-import java.util.Map;
-
-import io.tidemark.dataflow.scratch.Lag;
-import java.util.function.Consumer;
-import io.tidemark.plan.ViewError;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.layout.CountedRows;
 import io.tidemark.dataflow.scratch.FanOutBudget;
+import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.expression.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.plan.SortKey;
+import io.tidemark.plan.ViewError;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -26,9 +22,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -85,10 +83,18 @@ class JoinOperatorTest {
               join,
               new TableId(VIEW, 0, false),
               new TableId(VIEW, 2, false),
-              List.of(true, true), Map.of(),
+              List.of(true, true),
+              Map.of(),
               (pairs, row, _) -> failed.add(pairs, row));
       Consumer<ViewError> errors = error -> backlogs += error.rows();
- operator = new PacedJoin(core, new TableId(VIEW, 4, false), new Lag(new TableId(VIEW, 5, false), errors), budget, 1, errors);
+      operator =
+          new PacedJoin(
+              core,
+              new TableId(VIEW, 4, false),
+              new Lag(new TableId(VIEW, 5, false), errors),
+              budget,
+              1,
+              errors);
     }
 
     void changeTo(List<List<String>> newLeft, List<List<String>> newRight, Random random) {
@@ -118,7 +124,9 @@ class JoinOperatorTest {
     private void runEpoch(List<Batch> inputs) {
       budget.enter();
       operator.process(
-          inputs.stream().map(Run::encode).toList(), true, 0,
+          inputs.stream().map(Run::encode).toList(),
+          true,
+          0,
           state,
           batch -> {
             assertThat(batch.size()).isBetween(1, JoinOutput.BATCH_ROWS);

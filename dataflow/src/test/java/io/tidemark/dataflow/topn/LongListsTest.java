@@ -1,27 +1,29 @@
 package io.tidemark.dataflow.topn;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.dataflow.Operator;
+import io.tidemark.dataflow.heap.HeapShard;
+import io.tidemark.dataflow.join.TextRows;
+import io.tidemark.dataflow.scratch.Allowance;
+import io.tidemark.dataflow.scratch.FanOutBudget;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.SortKey;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.tidemark.dataflow.join.TextRows;
-import io.tidemark.dataflow.Operator;
-import io.tidemark.plan.SortKey;
-import io.tidemark.dataflow.scratch.Allowance;
-import io.tidemark.types.Batch;
-import io.tidemark.storage.TableId;
-import io.tidemark.dataflow.scratch.FanOutBudget;
-import io.tidemark.types.RelationId;
-import io.tidemark.plan.Rel;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.tidemark.dataflow.heap.HeapShard;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares a top-N that has tiny segments and a tiny allowance with one that reads all leaders. */
 class LongListsTest {
   private static final RelationId VIEW = new RelationId(1000);
   private static final TableId ROWS = new TableId(VIEW, 0, true);
-  private static final List<SqlType> TYPES = List.of(SqlType.INTEGER, SqlType.NUMERIC, SqlType.INTEGER);
+  private static final List<SqlType> TYPES =
+      List.of(SqlType.INTEGER, SqlType.NUMERIC, SqlType.INTEGER);
 
   @ParameterizedTest
   @EnumSource
@@ -41,8 +43,10 @@ class LongListsTest {
               random.nextBoolean());
       FanOutBudget budget = new FanOutBudget(1000);
       LongLists lists =
-          new LongLists(topN, ROWS, new TableId(VIEW, 1, true), appends, 2, new Allowance(budget, VIEW));
-      Operator paced = appends ? new AppendedTopN(topN, ROWS, lists) : new TopNOperator(topN, ROWS, lists);
+          new LongLists(
+              topN, ROWS, new TableId(VIEW, 1, true), appends, 2, new Allowance(budget, VIEW));
+      Operator paced =
+          appends ? new AppendedTopN(topN, ROWS, lists) : new TopNOperator(topN, ROWS, lists);
       Operator plain = new TopNOperator(topN, ROWS);
       HeapShard state = new HeapShard();
       HeapShard plainState = new HeapShard();
@@ -55,15 +59,22 @@ class LongListsTest {
         String doomed = Integer.toString(random.nextInt(scores));
         int share = epoch == 0 ? 1 : 3 + random.nextInt(50);
         rows.removeIf(row -> !appends && (row.get(1).equals(doomed) || random.nextInt(share) == 0));
-        for (int added = epoch == 0 ? 0 : random.nextInt(random.nextBoolean() ? 3 : 60); added > 0; added--) {
-          rows.add(List.of("" + random.nextInt(2), "" + (epoch / 8 + random.nextInt(scores)), "" + random.nextInt(40)));
+        for (int added = epoch == 0 ? 0 : random.nextInt(random.nextBoolean() ? 3 : 60);
+            added > 0;
+            added--) {
+          rows.add(
+              List.of(
+                  "" + random.nextInt(2),
+                  "" + (epoch / 8 + random.nextInt(scores)),
+                  "" + random.nextInt(40)));
         }
         Batch changes = appends ? added(input, rows) : input.changeTo(rows, random);
         plain.process(List.of(changes), plainState, expected::add);
         boolean behind = runEpoch(paced, changes, lists, budget, state, output);
         if (epoch % 2 == 0) {
           for (; behind; extraEpochs++) {
-            behind = runEpoch(paced, new Batch(Batch.vectorsOf(TYPES), 0), lists, budget, state, output);
+            behind =
+                runEpoch(paced, new Batch(Batch.vectorsOf(TYPES), 0), lists, budget, state, output);
           }
           assertThat(output.counts()).as("seed %d", seed).isEqualTo(expected.counts());
         }
@@ -81,7 +92,12 @@ class LongListsTest {
   }
 
   private static boolean runEpoch(
-      Operator operator, Batch changes, LongLists lists, FanOutBudget budget, HeapShard state, TextRows output) {
+      Operator operator,
+      Batch changes,
+      LongLists lists,
+      FanOutBudget budget,
+      HeapShard state,
+      TextRows output) {
     budget.enter();
     lists.begin(state, output::add);
     operator.process(List.of(changes), state, output::add);

@@ -1,42 +1,42 @@
 package io.tidemark.systemtests.sources;
 
-import java.sql.SQLException;
-import org.postgresql.PGConnection;
-import java.io.IOException;
-
-import java.util.function.IntFunction;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.AfterEach;
-import java.io.UncheckedIOException;
-import java.time.Instant;
-import io.tidemark.testkit.FreePorts;
-import java.time.Duration;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.BeforeAll;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import io.tidemark.testkit.LocalCluster;
-import java.sql.Connection;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterAll;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.Map;
-import io.tidemark.testkit.KafkaBroker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.systemtests.recovery.Rows;
+import io.tidemark.testkit.FreePorts;
+import io.tidemark.testkit.KafkaBroker;
+import io.tidemark.testkit.LocalCluster;
+import java.io.IOException;
 import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
 /**
- * Inputs that make one view do a great deal of work. No node may die, and a view over another source
- * must go on committing. The property {@code memory} sets the nodes' size, and {@code percent} the
- * inputs'. The longest wait of that other view is printed, since a busy machine bounds no time.
+ * Inputs that make one view do a great deal of work. No node may die, and a view over another
+ * source must go on committing. The property {@code memory} sets the nodes' size, and {@code
+ * percent} the inputs'. The longest wait of that other view is printed, since a busy machine bounds
+ * no time.
  */
 @Timeout(400)
 class BurstLimitsTest {
@@ -55,10 +55,17 @@ class BurstLimitsTest {
     int port = FreePorts.range(2);
     site =
         new KafkaCluster(
-            KafkaBroker.start(new KafkaBroker.Options(dir.resolve("kafka"), port, port + 1, 512, null, Map.of())),
+            KafkaBroker.start(
+                new KafkaBroker.Options(dir.resolve("kafka"), port, port + 1, 512, null, Map.of())),
             LocalCluster.start(
                 dir.resolve("cluster"),
-                new LocalCluster.Options(3, 0, System.getProperty("memory", "1g"), Integer.getInteger("shards", 16), "", "")));
+                new LocalCluster.Options(
+                    3,
+                    0,
+                    System.getProperty("memory", "1g"),
+                    Integer.getInteger("shards", 16),
+                    "",
+                    "")));
     createSource("ticks", "n BIGINT");
     site.run("CREATE MATERIALIZED VIEW ticked AS SELECT count(*) AS n FROM ticks");
   }
@@ -120,7 +127,8 @@ class BurstLimitsTest {
   void aMillionRowsTieAndAreThenBeaten() throws Exception {
     int rows = scaled(1_500_000);
     site.run("CREATE TABLE t (id BIGINT PRIMARY KEY, day INTEGER)");
-    site.run("CREATE MATERIALIZED VIEW newest AS SELECT * FROM (SELECT *, rank() OVER (ORDER BY day DESC) AS r FROM t) x WHERE r = 1");
+    site.run(
+        "CREATE MATERIALIZED VIEW newest AS SELECT * FROM (SELECT *, rank() OVER (ORDER BY day DESC) AS r FROM t) x WHERE r = 1");
     fill(rows, id -> id + ",1");
     site.await("SELECT count(*) FROM newest", Integer.toString(rows));
     site.run("INSERT INTO t VALUES (-1, 2)");
@@ -133,7 +141,8 @@ class BurstLimitsTest {
   void aLimitOfAMillionFollowsItsInput() throws Exception {
     int limit = scaled(1_000_000);
     site.run("CREATE TABLE t (id BIGINT PRIMARY KEY)");
-    site.run("CREATE MATERIALIZED VIEW highest AS SELECT id FROM t ORDER BY id DESC LIMIT " + limit);
+    site.run(
+        "CREATE MATERIALIZED VIEW highest AS SELECT id FROM t ORDER BY id DESC LIMIT " + limit);
     fill(limit + limit / 2, Integer::toString);
     site.run("DELETE FROM t WHERE id = " + limit);
     site.await("SELECT count(*), min(id) FROM highest", limit + "|" + (limit / 2 - 1));
@@ -148,9 +157,17 @@ class BurstLimitsTest {
         CREATE MATERIALIZED VIEW daily AS
         SELECT date_bin('5 minutes', ts, '2000-01-01') - hop * INTERVAL '5 minutes' AS start, item,
                count(*) AS n, sum(amount) AS amount
-        FROM clicks CROSS JOIN generate_series(0, 287) AS hop GROUP BY 1, 2""");
-    send("clicks", events, n -> "{\"ts\": \"2027-01-01T00:%02d:00Z\", \"item\": %d, \"amount\": %d}".formatted(n % 60, n % 997, n));
-    site.await("SELECT sum(n), sum(amount) FROM daily", 288L * events + "|" + 144L * events * (events - 1));
+        FROM clicks CROSS JOIN generate_series(0, 287) AS hop GROUP BY 1, 2\
+        """);
+    send(
+        "clicks",
+        events,
+        n ->
+            "{\"ts\": \"2027-01-01T00:%02d:00Z\", \"item\": %d, \"amount\": %d}"
+                .formatted(n % 60, n % 997, n));
+    site.await(
+        "SELECT sum(n), sum(amount) FROM daily",
+        288L * events + "|" + 144L * events * (events - 1));
     site.run("DROP SOURCE clicks CASCADE");
   }
 
@@ -158,7 +175,8 @@ class BurstLimitsTest {
   void aCountAboveTheAverageStaysReadable() throws Exception {
     int events = scaled(1_000_000);
     createSource("o", "price NUMERIC(12, 2)");
-    site.run("CREATE MATERIALIZED VIEW dear AS SELECT count(*) AS n FROM o WHERE price > (SELECT avg(price) FROM o)");
+    site.run(
+        "CREATE MATERIALIZED VIEW dear AS SELECT count(*) AS n FROM o WHERE price > (SELECT avg(price) FROM o)");
     for (int sent = 0; sent < events; sent += 10_000) {
       int first = sent;
       send("o", 10_000, n -> "{\"price\": %d}".formatted(first + n));
@@ -174,7 +192,9 @@ class BurstLimitsTest {
     site.run("CREATE MATERIALIZED VIEW seen AS SELECT count(*) AS n FROM p");
     site.run("CREATE MATERIALIZED VIEW pairs AS SELECT sum(a.n * b.n) AS n FROM p a, p b");
     int events = 0;
-    while (!site.query("SELECT staleness > INTERVAL '3 seconds' FROM tidemark.relations WHERE name = 'pairs'").equals("t")) {
+    while (!site.query(
+            "SELECT staleness > INTERVAL '3 seconds' FROM tidemark.relations WHERE name = 'pairs'")
+        .equals("t")) {
       int first = events;
       send("p", 1000, n -> "{\"n\": %d}".formatted(first + n));
       events += 1000;
@@ -188,7 +208,8 @@ class BurstLimitsTest {
   @Test
   void aCountOfPairsThatOverflowsStopsOnlyItsView() throws Exception {
     site.run("CREATE TABLE t (k BIGINT)");
-    site.run("CREATE MATERIALIZED VIEW five AS SELECT count(*) FROM t a JOIN t b USING (k) JOIN t c USING (k) JOIN t d USING (k) JOIN t e USING (k)");
+    site.run(
+        "CREATE MATERIALIZED VIEW five AS SELECT count(*) FROM t a JOIN t b USING (k) JOIN t c USING (k) JOIN t d USING (k) JOIN t e USING (k)");
     fill(10_000, _ -> "1");
     site.await("SELECT * FROM five", "error 54000");
   }
