@@ -115,7 +115,7 @@ final class Engine {
     return adopt(new Catalog(catalog.version() + 1, catalog.nextId(), kept));
   }
 
-  private Engine adopt(Catalog next) {
+  Engine adopt(Catalog next) {
     catalog = next;
     plan =
         new DataflowPlan(

@@ -20,6 +20,8 @@ public record ViewError(
       "a burst of joined or expiring rows is still being worked off";
   private static final String SUSPENDED = "is suspended: ";
   private static final String OVERLOAD = "its sources wait until a backlog has been worked off";
+  private static final String LOST_RANKS =
+      "CREATE OR REPLACE is needed, since release 0.1.0 did not keep all rows for dense_rank()";
   private static final String TOO_LARGE = "a join has stopped because it would make more than ";
 
   /** Counts the shards' tables that a building view has begun to load and not finished. */
@@ -38,10 +40,9 @@ public record ViewError(
     return new ViewError(view, SqlState.CANNOT_CONNECT_NOW, OVERLOAD, "", shards);
   }
 
-  /** Says that a join has stopped for good, because counting its rows would overflow. */
-  public static ViewError tooManyCopies(RelationId view) {
-    return new ViewError(
-        view, SqlState.PROGRAM_LIMIT_EXCEEDED, TOO_LARGE + "a bigint's worth of rows", "", 1);
+  /** Says that a view of release 0.1.0 has forgotten rows that it may need. */
+  public static ViewError lostRanks(RelationId view) {
+    return new ViewError(view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, LOST_RANKS, "", 1);
   }
 
   /** Says that a join has stopped for good. */
@@ -83,7 +84,9 @@ public record ViewError(
 
   /** Returns whether only a new definition ends the error. */
   public boolean lastsForGood() {
-    return message.startsWith(TOO_LARGE) || message.startsWith(SUSPENDED);
+    return message.equals(LOST_RANKS)
+        || message.startsWith(TOO_LARGE)
+        || message.startsWith(SUSPENDED);
   }
 
   public boolean delays(RelationId build) {

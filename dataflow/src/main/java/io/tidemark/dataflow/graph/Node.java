@@ -100,7 +100,22 @@ public sealed interface Node {
   }
 
   /** The top rows of each partition. */
-  record Ranking(Input input, Rel.TopN topN, TableId table, boolean forgetsLosers) implements Top {}
+  record Ranking(Input input, Rel.TopN topN, TableId table, boolean forgetsLosers) implements Top {
+    /** A row that climbs into a tie frees a dense rank for a loser. */
+    static boolean letsLosersReturn(Rel.TopN topN) {
+      return topN.ranking() == Rel.Ranking.DENSE_RANK && (topN.limit() > 1 || topN.offset() > 0);
+    }
+
+    /** Returns whether it has forgotten losers that can return, as the first layout did. */
+    public boolean hasLostRows() {
+      return forgetsLosers && input.traits().retractable() && letsLosersReturn(topN);
+    }
+
+    @Override
+    public boolean runsWithoutInput(int shard) {
+      return shard == Dataflow.SINGLETON_SHARD && hasLostRows();
+    }
+  }
 
   /**
    * Lets rows through while some conditions on {@code now()} hold.

@@ -434,11 +434,8 @@ final class ViewCompiler {
 
   /** A view that skips loses a group for good when its result fails. */
   private boolean climbs(Rel.TopN topN, List<Edge> rows) {
-    // A row that climbs into a tie frees a dense rank for a loser, which the first layout forgot.
-    boolean freesPlaces =
-        topN.ranking() == Rel.Ranking.DENSE_RANK && (topN.limit() > 1 || topN.offset() > 0);
     return rows.size() == 1
-        && !(freesPlaces && view.layoutVersion() > 0)
+        && !(Node.Ranking.letsLosersReturn(topN) && view.layoutVersion() > 0)
         && !SkippedRows.areKept(view)
         && rows.getFirst().origin() instanceof Edge.Upstream(int node)
         && nodes.get(node) instanceof Node.Grouping grouping

@@ -66,30 +66,29 @@ public final class PacedJoin {
     boolean wasBehind = !backlog.isEmpty();
     join.sendTo(rows -> output.accept(counted(rows, state)));
     allowance.beginTurn();
-    boolean fellBehind = false;
-    try {
-      for (int turn = 0; turn < inputs.size() && !backlog.isStopped(); turn++) {
-        int side = turn ^ join.firstSide();
-        if (inputs.get(side).size() > 0) {
-          admit(side, inputs.get(side), state);
-        }
+
+    for (int turn = 0; turn < inputs.size() && !backlog.isStopped(); turn++) {
+      int side = turn ^ join.firstSide();
+      if (inputs.get(side).size() > 0) {
+        admit(side, inputs.get(side), state);
       }
-      fellBehind = !backlog.isEmpty();
-      // A shared table is ahead of the join until all of the epoch's changes have come.
-      while (!backlog.isEmpty() && allowance.isLeft() && (isLast || !join.sharesASide())) {
-        workOff(state);
-      }
-    } catch (TooManyCopies _) {
-      backlog.stop();
-      errors.accept(ViewError.tooManyCopies(view));
     }
+    boolean fellBehind = !backlog.isEmpty();
+    // A shared table is ahead of the join until all of the epoch's changes have come.
+    while (!backlog.isEmpty() && allowance.isLeft() && (isLast || !join.sharesASide())) {
+      workOff(state);
+    }
+
     if (wasBehind || fellBehind || backlog.isStopped()) {
       backlog.save(state);
       lag.note(wasBehind, !backlog.isEmpty(), nowMicros, state);
     }
   }
 
-  /** Lets rows through only while a count of all shards' output would fit into a bigint. */
+  /**
+   * Lets rows through only while a count of all shards' output would fit into a bigint. It would
+   * otherwise wrap around in silence.
+   */
   private Batch counted(Batch rows, ShardWriter state) {
     double heavy = 0;
     for (int row = 0; row < rows.size(); row++) {
@@ -98,7 +97,7 @@ public final class PacedJoin {
     if (heavy != 0) {
       double total = backlog.heavyCopies(state) + heavy;
       if (Math.abs(total) > (double) maxCopies) {
-        throw new TooManyCopies();
+        throw new ArithmeticException("long overflow");
       }
       backlog.setHeavyCopies((long) total, state);
     }

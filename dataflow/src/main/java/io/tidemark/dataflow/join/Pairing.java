@@ -45,7 +45,7 @@ final class Pairing {
         changeOf[count] = change;
 
         pageRowOf[count] = row;
-        weights[count] = TooManyCopies.product(changes.weights[change], page.counts[row]);
+        weights[count] = Math.multiplyExact(changes.weights[change], page.counts[row]);
         change = changes.next[change];
         if (change == Changes.NONE && ++row < page.size()) {
           change = changes.first[page.keys[row]];

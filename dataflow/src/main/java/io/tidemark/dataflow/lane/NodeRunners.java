@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Input;
 import io.tidemark.dataflow.graph.Node;
@@ -26,8 +27,10 @@ import io.tidemark.dataflow.topn.CandidateMerge;
 import io.tidemark.dataflow.topn.LongLists;
 import io.tidemark.dataflow.topn.SharedThreshold;
 import io.tidemark.dataflow.topn.TopNOperator;
+import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import java.util.List;
@@ -55,7 +58,7 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut, int 
               new SharedThreshold(node.topN(), node.table(), !task.graph().relation().building()));
       case Node.Resifting node -> new OperatorRunner(node, filter(task, node.sifting())::obey);
       case Node.Listing node -> new ListingRunner(task, node);
-      case Node.Ranking node -> ranking(node);
+      case Node.Ranking node -> node.hasLostRows() ? refusal(node) : ranking(node);
       case Node.Bounding node -> bounding(node);
       case Node.Expanding node -> expanding(node);
     };
@@ -89,6 +92,21 @@ record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut, int 
 
   private Lag lagOf(TableId own) {
     return new Lag(ViewGraph.lagTable(own), errors::addCondition);
+  }
+
+  /** Makes the view fail its reads, and notes that it has. */
+  private NodeRunner refusal(Node.Ranking node) {
+    TableId note = ViewGraph.segmentTable(node.table());
+    BytesVector key = new BytesVector();
+    key.add("refused");
+    return (turn, _, _) -> {
+      BytesVector value = new BytesVector();
+      turn.state().get(note, key, value);
+      if (turn.shard() == Dataflow.SINGLETON_SHARD && value.isNull(0)) {
+        turn.state().put(note, key, key);
+        errors.addCondition(ViewError.lostRanks(note.relation()));
+      }
+    };
   }
 
   private NodeRunner ranking(Node.Ranking node) {

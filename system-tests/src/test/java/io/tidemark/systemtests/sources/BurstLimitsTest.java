@@ -205,15 +205,6 @@ class BurstLimitsTest {
     site.await("SELECT n FROM seen", Integer.toString(events));
   }
 
-  @Test
-  void aCountOfPairsThatOverflowsStopsOnlyItsView() throws Exception {
-    site.run("CREATE TABLE t (k BIGINT)");
-    site.run(
-        "CREATE MATERIALIZED VIEW five AS SELECT count(*) FROM t a JOIN t b USING (k) JOIN t c USING (k) JOIN t d USING (k) JOIN t e USING (k)");
-    fill(10_000, _ -> "1");
-    site.await("SELECT * FROM five", "error 54000");
-  }
-
   private static int scaled(int size) {
     return size / 100 * PERCENT;
   }
