@@ -88,6 +88,15 @@ class IndexesTest {
   }
 
   @Test
+  void theLastRowsOfAPrefixAreReadBackwards() {
+    fill();
+    indexed.database.create("CREATE INDEX ON v (a, b)");
+    assertThat(indexed.query("SELECT id FROM v WHERE a = 1 ORDER BY b DESC LIMIT 2")).containsExactly("2999", "2997");
+    assertThat(indexed.access.pointRequests).isOne();
+    assertThat(indexed.access.answerBytes).isLessThan(200);
+  }
+
+  @Test
   void aReadGoesAroundAnIndexThatLacksAFailedRow() {
     fill();
     Relation index = indexed.database.create("CREATE INDEX i ON v (a)").relation("i");
@@ -141,7 +150,9 @@ class IndexesTest {
                   value(random, column)));
     }
     String where = " WHERE " + String.join(" AND ", conditions);
-    String order = String.join(", ", key.subList(random.nextInt(fixed + 1), key.size()));
+    boolean backward = random.nextBoolean();
+    String order =
+        key.stream().skip(random.nextInt(fixed + 1)).map(part -> backward ? reversed(part) : part).collect(Collectors.joining(", "));
     return switch (random.nextInt(6)) {
       case 0 -> "SELECT count(*), sum(id) FROM @ x" + where;
       case 1 ->
@@ -154,6 +165,12 @@ class IndexesTest {
                   order,
                   pick(random, "", " LIMIT 0", " LIMIT 3", " LIMIT 200 OFFSET 5", " OFFSET 2"));
     };
+  }
+
+  private static String reversed(String key) {
+    boolean descending = key.contains("DESC");
+    boolean nullsFirst = key.contains("FIRST") || key.endsWith("DESC");
+    return key.split(" ", 2)[0] + (descending ? "" : " DESC") + (nullsFirst ? " NULLS LAST" : " NULLS FIRST");
   }
 
   private static String value(Random random, String column) {

@@ -27,6 +27,11 @@ public interface ShardReader {
       BytesVector keys,
       BytesVector values);
 
+  /** Appends the last rows in a range of an ordered table, the greatest key first, as a scan does. */
+  default int scanBackward(TableId table, KeyRange range, int limit, BytesVector keys, BytesVector values) {
+    return new Bisection(this, table, keys, values).appendLast(range.from(), range.to(), limit);
+  }
+
   /** Returns all tables that may have rows. Only a store's own readers can tell. */
   default List<TableId> tables() {
     throw new UnsupportedOperationException();

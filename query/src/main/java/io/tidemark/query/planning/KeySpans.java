@@ -23,8 +23,9 @@ final class KeySpans {
     if (!chain.layout().table().ordered()) {
       return KeySpan.ALL;
     }
-    return new KeySpan(
-        List.of(), bounds(chain, fixed), sort != null && follows(chain, fixed, sort) ? sort : null);
+    boolean forward = sort != null && follows(chain, fixed, sort, false);
+    boolean backward = !forward && sort != null && sort.limit() != null && follows(chain, fixed, sort, true);
+    return new KeySpan(List.of(), bounds(chain, fixed), forward || backward ? sort : null, backward);
   }
 
   /** Returns the span that the first bounded key column gives, whatever those before it are. */
@@ -34,7 +35,7 @@ final class KeySpans {
       KeySpan.Bounds bounds = bounds(chain, position);
       if (bounds != null) {
         return new KeySpan(
-            IntStream.range(0, position).mapToObj(i -> key.get(i).at(i)).toList(), bounds, null);
+            IntStream.range(0, position).mapToObj(i -> key.get(i).at(i)).toList(), bounds, null, false);
       }
     }
     return KeySpan.ALL;
@@ -112,7 +113,7 @@ final class KeySpans {
   }
 
   /** Returns whether rows in the order of their keys are in the order that a sort wants. */
-  private static boolean follows(Chain chain, int fixed, Rel.Sort sort) {
+  private static boolean follows(Chain chain, int fixed, Rel.Sort sort, boolean backward) {
     List<SortKey> key = chain.layout().keyOrder();
     List<Integer> constant = chain.layout().keyColumns().subList(0, fixed);
     int position = fixed;
@@ -123,7 +124,7 @@ final class KeySpans {
       if (!constant.contains(column)
           && (position == key.size()
               || !key.get(position++)
-                  .equals(new SortKey(column, wanted.descending(), wanted.nullsFirst())))) {
+                  .equals(new SortKey(column, wanted.descending() ^ backward, wanted.nullsFirst() ^ backward)))) {
         return false;
       }
     }

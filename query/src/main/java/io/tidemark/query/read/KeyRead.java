@@ -31,11 +31,6 @@ public record KeyRead(
     byte @Nullable [] after) {
   static final int MAX_ROWS = 512;
 
-  /** Returns a read of the first rows in a range. It has no prefixes, and its answer no rest. */
-  static KeyRead ofRange(TableId table, KeyRange range, int maxRows, byte @Nullable [] after) {
-    return new KeyRead(table, false, new BytesVector(), range, maxRows, after);
-  }
-
   /**
    * Runs a read of a copy in this process, and returns whether that could answer. If not, another
    * will give all of the rows, so those that were appended are taken away again.
@@ -97,9 +92,6 @@ public record KeyRead(
       return null;
     }
     int room = Math.min(maxRows, MAX_ROWS);
-    if (keys.size == 0) {
-      shard.scan(table, within, after, room, foundKeys, foundValues);
-    }
     for (int i = 0; i < keys.size; i++) {
       KeyRange range = under(keys.bytes(i), within);
       room -= shard.scan(table, range, i == 0 ? after : null, room, foundKeys, foundValues);

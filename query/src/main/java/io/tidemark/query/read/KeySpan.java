@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param skipped the key columns between the prefix and the bounded one, which may have any values
  * @param bounds on the key column that follows those
  * @param cut an ORDER BY that the keys follow, so that only as many rows matter as it lets through
+ * @param backward whether they follow it from the last to the first
  */
-public record KeySpan(List<Field> skipped, @Nullable Bounds bounds, Rel.@Nullable Sort cut) {
-  public static final KeySpan ALL = new KeySpan(List.of(), null, null);
+public record KeySpan(List<Field> skipped, @Nullable Bounds bounds, Rel.@Nullable Sort cut, boolean backward) {
+  public static final KeySpan ALL = new KeySpan(List.of(), null, null, false);
 
   /** The least and the greatest wanted value of a column. */
   public record Bounds(Field column, @Nullable Bound least, @Nullable Bound greatest) {}

@@ -1,5 +1,6 @@
 package io.tidemark.query.read;
 
+import java.util.Comparator;
 import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Expr;
@@ -23,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the rows of one prefix, which may be empty, in the order of their keys, from all the shards
+ * Reads the rows of one prefix, which may be empty, in the order of their keys or against it, from all the shards
  * that they lie in. It takes a few rows from each, and more only from those that run out.
  */
 public final class MergedRead implements RowSource {
@@ -51,8 +52,8 @@ public final class MergedRead implements RowSource {
   private final Deque<Stream> empty = new ArrayDeque<>();
 
   private final Deque<Stream> asked = new ArrayDeque<>();
-  private final PriorityQueue<Stream> ready =
-      new PriorityQueue<>((a, b) -> RowOrder.compareBytes(a.keys, a.row, b.keys, b.row));
+  private final PriorityQueue<Stream> ready;
+  private final boolean backward;
   private KeyRange range = KeyRange.ALL;
   private int streamCount;
   private long bufferedBytes;
@@ -81,6 +82,9 @@ public final class MergedRead implements RowSource {
       Shape shape) {
     this.execution = execution;
     this.layout = layout;
+    this.backward = span.backward();
+    Comparator<Stream> order = (a, b) -> RowOrder.compareBytes(a.keys, a.row, b.keys, b.row);
+    this.ready = new PriorityQueue<>(backward ? order.reversed() : order);
     this.wanted = new KeyList(execution, layout, parts);
     this.span = new SpanValues(execution, span);
     this.decoder = new FilteredDecoder(execution, layout, shape.needed(), conditions);
@@ -168,7 +172,7 @@ public final class MergedRead implements RowSource {
           return new Step.Wait(answer);
         }
         stream.answer = null;
-        KeyRead.readAnswer(Futures.resultOf(answer), stream.keys, stream.values);
+        RangeRead.readAnswer(Futures.resultOf(answer), stream.keys, stream.values);
       }
       filled(asked.removeFirst());
     }
@@ -176,7 +180,7 @@ public final class MergedRead implements RowSource {
   }
 
   private void read(Stream stream) {
-    byte[] after = stream.keys.size == 0 ? null : stream.keys.bytes(stream.keys.size - 1);
+    KeyRange rest = stream.keys.size == 0 ? range : RangeRead.rest(range, stream.keys.bytes(stream.keys.size - 1), backward);
     bufferedBytes -= stream.keys.used + stream.values.used;
     stream.keys.clear();
     stream.values.clear();
@@ -186,18 +190,13 @@ public final class MergedRead implements RowSource {
     stream.chunkRows = Math.min(Math.max(share, 2 * stream.chunkRows), most);
     ShardAccess access = execution.context().shards();
     ShardReader local = access.local(stream.shard);
-    if (local != null
-        && KeyRead.tryInPlace(
-            stream.keys,
-            stream.values,
-            () ->
-                local.scan(
-                    layout.table(), range, after, stream.chunkRows, stream.keys, stream.values))) {
+    RangeRead here = new RangeRead(layout.table(), rest, stream.chunkRows, backward);
+    if (local != null && KeyRead.tryInPlace(stream.keys, stream.values, () -> here.run(local, stream.keys, stream.values))) {
       filled(stream);
       return;
     }
     stream.chunkRows = Math.max(stream.chunkRows, Math.min(batchRows, ROWS_PER_REQUEST));
-    KeyRead read = KeyRead.ofRange(layout.table(), range, stream.chunkRows, after);
+    RangeRead read = new RangeRead(layout.table(), rest, stream.chunkRows, backward);
     stream.answer = access.read(stream.shard, read.encode(), false);
     asked.add(stream);
   }

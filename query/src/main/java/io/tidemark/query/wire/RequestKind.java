@@ -10,6 +10,7 @@ public enum RequestKind {
   SCAN_PREFIXES(2),
   SCAN_PAGE(3),
   SWEEP(7),
+  READ_RANGE(8),
   READ_CHANGED(16),
   CHANGE_ROWS(4),
   RUN_STATEMENT(5),

@@ -1,5 +1,6 @@
 package io.tidemark.query.worker;
 
+import io.tidemark.query.read.RangeRead;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidemark.query.BackupPages;
@@ -49,6 +50,7 @@ public final class ShardReads {
             shard.changedSince(earlierEpoch, before),
             other -> changed(others.apply(other), earlierEpoch, before));
       }
+      case READ_RANGE -> RangeRead.serve(in, shard);
       case SWEEP -> Sweep.serve(in, shard, others);
       case SCAN_PAGE -> {
         PageRequest page = PageRequest.decode(in);

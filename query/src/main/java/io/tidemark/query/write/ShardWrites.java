@@ -35,7 +35,7 @@ public final class ShardWrites {
         switch (RequestKind.read(in)) {
           case CHANGE_ROWS -> readChanges(in, catalog, shard);
           case RUN_STATEMENT -> List.of(runStatement(in, catalog, shard));
-          case GET_KEYS, SCAN_PREFIXES, SCAN_PAGE, SWEEP, READ_CHANGED, BACKUP_PAGE ->
+          case GET_KEYS, SCAN_PREFIXES, SCAN_PAGE, SWEEP, READ_RANGE, READ_CHANGED, BACKUP_PAGE ->
               throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a read was sent as a write");
         };
     for (TableChange change : changes) {

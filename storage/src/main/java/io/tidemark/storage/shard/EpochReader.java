@@ -1,5 +1,6 @@
 package io.tidemark.storage.shard;
 
+import io.tidemark.storage.table.Page;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
@@ -138,6 +139,38 @@ class EpochReader implements ShardReader {
       scan = new Scan(new Cursor(range, lastKey(keys, first, after)), epoch, tables);
     }
     return keys.size - first;
+  }
+
+  @Override
+  public int scanBackward(TableId id, KeyRange range, int limit, BytesVector keys, BytesVector values) {
+    int end = keys.size + limit;
+    Page page = new Page();
+    while (keys.size < end) {
+      long ticket = tables.beginRead(epoch, mayBlock);
+      try {
+        Table table = tables.find(id);
+        if (table == null) {
+          return limit - (end - keys.size);
+        }
+        if (needsDisk(table) || (epoch.pinned && table.history != null)) {
+          break;
+        }
+        table.rows.collectBackward(range, Math.min(end - keys.size, Page.MAX_ROWS), page);
+        range = page.isLast() ? range : new KeyRange(range.from(), Row.keyBytes(page.row(page.size() - 1)));
+        for (int i = 0; i < page.size(); i++) {
+          page.set(i, tables.visible(page.row(i), epoch));
+        }
+        page.closeGaps();
+        page.copyTo(keys, values);
+        if (page.isLast()) {
+          return limit - (end - keys.size);
+        }
+      } finally {
+        tables.endRead(ticket);
+      }
+    }
+    int missing = end - keys.size;
+    return limit - missing + ShardReader.super.scanBackward(id, range, missing, keys, values);
   }
 
   private boolean needsDisk(Table table) {

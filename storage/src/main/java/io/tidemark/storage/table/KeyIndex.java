@@ -112,6 +112,25 @@ final class KeyIndex {
     }
   }
 
+  /** Adds the same rows from the other end. */
+  void collectBackward(Key from, @Nullable Key to, Page page) {
+    long high = from.sortWord(0);
+    long low = from.sortWord(1);
+    for (int groupAt = to == null ? groups.size() - 1 : root.find(to); groupAt >= 0; groupAt--) {
+      Branches group = groups.get(groupAt);
+      for (int branch = to == null ? group.size() - 1 : group.find(to); branch >= 0; branch--) {
+        long leaf = group.target(branch);
+        int found = to == null ? count(leaf) : search(leaf, to);
+        to = null;
+        for (int at = (found < 0 ? ~found : found) - 1; at >= 0; at--) {
+          if (compare(from, high, low, entry(leaf, at)) > 0 || !page.add(rowAt(leaf, at))) {
+            return;
+          }
+        }
+      }
+    }
+  }
+
   long bytes() {
     return (long) leaves * LEAF_BYTES;
   }

@@ -1,5 +1,6 @@
 package io.tidemark.storage.table;
 
+import static java.util.Objects.requireNonNull;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.memory.Memory;
@@ -140,6 +141,14 @@ public final class RowMap {
     }
     // A compact row lies in a single cache line.
     page.prefetch(isMostlyCompact() ? Long.BYTES : Row.USUAL_BYTES);
+  }
+
+  /** Fills the page with the last rows in a range of an ordered table, the greatest key first. */
+  public void collectBackward(KeyRange range, int limit, Page page) {
+    page.reset(limit);
+    byte[] to = range.to();
+    requireNonNull(order).collectBackward(newKey().set(range.from()), to == null ? null : newKey().set(to), page);
+    page.prefetch(bytesToPrefetch());
   }
 
   public void free() {

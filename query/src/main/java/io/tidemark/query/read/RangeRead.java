@@ -1,0 +1,47 @@
+package io.tidemark.query.read;
+
+import io.tidemark.query.wire.RequestKind;
+import io.tidemark.query.wire.WireReader;
+import io.tidemark.query.wire.WireWriter;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
+import java.util.Arrays;
+
+/** A read of the first few stored rows in a range of one shard's keys, or of the last few. */
+public record RangeRead(TableId table, KeyRange range, int maxRows, boolean backward) {
+  /** Answers a request whose kind has been read. */
+  public static byte[] serve(WireReader request, ShardReader shard) {
+    BytesVector keys = new BytesVector();
+    BytesVector values = new BytesVector();
+    new RangeRead(request.readTable(), request.readRange(), request.readInt(), request.readBoolean())
+        .run(shard, keys, values);
+    return new WireWriter().writeVector(keys, 0).writeVector(values, 0).toBytes();
+  }
+
+  static void readAnswer(byte[] answer, BytesVector keys, BytesVector values) {
+    WireReader in = new WireReader(answer);
+    in.readVector(keys);
+    in.readVector(values);
+  }
+
+  /** Returns what is left of a range once it has been read up to a key. */
+  static KeyRange rest(KeyRange range, byte[] lastKey, boolean backward) {
+    return backward
+        ? new KeyRange(range.from(), lastKey)
+        : new KeyRange(Arrays.copyOf(lastKey, lastKey.length + 1), range.to());
+  }
+
+  void run(ShardReader shard, BytesVector keys, BytesVector values) {
+    if (backward) {
+      shard.scanBackward(table, range, maxRows, keys, values);
+    } else {
+      shard.scan(table, range, null, maxRows, keys, values);
+    }
+  }
+
+  byte[] encode() {
+    return RequestKind.READ_RANGE.begin().writeTable(table).writeRange(range).writeLong(maxRows).writeBoolean(backward).toBytes();
+  }
+}
