@@ -1,5 +1,7 @@
 package io.tidemark.query;
 
+import io.tidemark.storage.TableId;
+import java.util.BitSet;
 import com.sun.management.ThreadMXBean;
 import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.sql.ParsedStatement;
@@ -30,12 +32,15 @@ import java.util.stream.Stream;
 
 /**
  * Prints what Marrowgate's queries cost on a real store. Run it from the module's folder, with a
- * scratch folder and the number of items, which is also that of buyers.
+ * scratch folder and the number of items, which is also that of buyers. Each query meets a new
+ * epoch in every sixteenth run, as it does at Marrowgate's rates.
  */
 final class QueryCosts {
   private static final int SHARDS = 256;
   private static final int SELLERS = 100_000;
   private static final int HOURS = 24;
+  private static final int COUNTRIES = 40;
+  private static final int RUNS_PER_EPOCH = 16;
   private static final int EPOCH_EVENTS = 500_000;
   private static final int SCAN_THREADS = 4;
   private static final int KEY_SETS = 4096;
@@ -67,7 +72,7 @@ final class QueryCosts {
   }
 
   private void load() {
-    database.create(Database.example("sources.sql") + Database.example("views.sql"));
+    database.create(Database.example("sources.sql") + Database.example("views.sql") + Database.example("dashboards.sql"));
     for (int first = 0; first < items; first += EPOCH_EVENTS) {
       database.ingest("orders", orders(first, Math.min(items, first + EPOCH_EVENTS)));
       Stamp stamp = new Stamp(1, first / EPOCH_EVENTS + 1);
@@ -80,14 +85,14 @@ final class QueryCosts {
   private Batch orders(int from, int to) {
     Vector[] columns = Batch.vectorsOf(database.relation("orders").types());
     for (long i = from; i < to; i++) {
-      long[] leading = {i, i / SELLERS % HOURS * 3_600_000_000L, i, i % SELLERS, i};
+      long[] leading = {i, i / SELLERS % HOURS * 3_600_000_000L + random.nextLong(3_600_000_000L), i, i % SELLERS, i};
       for (int column = 0; column < leading.length; column++) {
         ((LongVector) columns[column]).add(leading[column]);
       }
       ((BytesVector) columns[5]).add("placed");
-      ((LongVector) columns[6]).add(1);
+      ((LongVector) columns[6]).add(1 + random.nextInt(1 + SELLERS / (int) (1 + i % SELLERS)));
       ((DecimalVector) columns[7]).add(random.nextInt(100_000), 2);
-      ((BytesVector) columns[8]).add("DE");
+      ((BytesVector) columns[8]).add("C" + random.nextInt(COUNTRIES));
     }
     return new Batch(columns, to - from);
   }
@@ -111,10 +116,26 @@ final class QueryCosts {
         measure("fraud_check" + place, queries.get(2), access, 1_000_000, List.of(item));
         measure("seller_dashboard" + place, queries.get(3), access, 100_000, List.of(seller));
       }
+      measureDashboards(seller);
       measure("leaderboard", queries.get(4), new Access(true, Runnable::run), 20_000, List.of());
       measure("audit, one thread", queries.get(5), new Access(true, Runnable::run), 1, List.of());
       measure("audit, on the pool", queries.get(5), new Access(true, pool), 1, List.of());
     }
+  }
+
+  private void measureDashboards(Supplier<String> seller) {
+    List<ParsedStatement> queries = ParsedStatement.parseAll(Database.example("dashboard-queries.sql"));
+    Supplier<String> storefront = () -> "store-" + seller.get();
+    Supplier<String> group = () -> Stream.generate(storefront).limit(5).collect(Collectors.joining(",", "{", "}"));
+    Supplier<String> hourAgo = () -> "1970-01-01 23:00:00." + random.nextInt(1_000_000);
+    Access access = new Access(true, Runnable::run);
+    measure("headline", queries.get(0).text(), access, 100_000, List.of());
+    measure("country_board", queries.get(1).text(), access, 100_000, List.of());
+    measure("country_chart", queries.get(2).text(), access, 100_000, List.of(() -> "C" + random.nextInt(COUNTRIES), hourAgo));
+    measure("market_chart", queries.get(3).text(), access, 20_000, List.of(() -> "1970-01-01 23:45"));
+    measure("storefront", queries.get(4).text(), access, 50_000, List.of(storefront));
+    measure("storefront_group", queries.get(5).text(), access, 20_000, List.of(group));
+    measure("seller_page", queries.get(7).text(), access, 50_000, List.of(() -> "" + (1000 + random.nextInt(50_000))));
   }
 
   private void measure(
@@ -130,6 +151,7 @@ final class QueryCosts {
     long allocated = THREADS.getCurrentThreadAllocatedBytes();
     long start = System.nanoTime();
     for (int run = 0; run < runs; run++) {
+      access.changedEpoch += run % RUNS_PER_EPOCH == 0 ? 1 : 0;
       rows += countRows(prepared.query(), contexts.get(run % KEY_SETS));
     }
     System.out.printf(
@@ -157,6 +179,8 @@ final class QueryCosts {
 
   private final class Access implements ShardAccess {
     private final ShardReader[] readers = new ShardReader[SHARDS];
+    private final ReadCache cache = new ReadCache(64 << 20);
+    private long changedEpoch = database.epoch();
     private final boolean inPlace;
     private final Executor executor;
 
@@ -164,6 +188,23 @@ final class QueryCosts {
       this.inPlace = inPlace;
       this.executor = executor;
       Arrays.setAll(readers, shard -> store.shard(shard).snapshot(store.shard(shard).head()));
+    }
+
+    @Override
+    public ReadCache cache() {
+      return cache;
+    }
+
+    @Override
+    public BitSet shardsWith(TableId table) {
+      BitSet shards = new BitSet();
+      store.directory().addShardsWith(table, Long.MAX_VALUE, SHARDS, shards);
+      return shards;
+    }
+
+    @Override
+    public long unchangedSince(TableId table, boolean singleton, long epoch) {
+      return changedEpoch;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.execution;
 
+import org.jspecify.annotations.Nullable;
+import io.tidemark.query.SharedResult;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.Step;
 
@@ -8,6 +10,11 @@ record Reading(Cursor cursor, boolean explains) implements Execution {
   @Override
   public Step next() {
     return cursor.next();
+  }
+
+  @Override
+  public @Nullable SharedResult shared() {
+    return cursor.shared();
   }
 
   @Override

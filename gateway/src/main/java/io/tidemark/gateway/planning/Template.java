@@ -1,5 +1,6 @@
 package io.tidemark.gateway.planning;
 
+import io.tidemark.query.PreparedQuery;
 import io.tidemark.plan.Catalog;
 import io.tidemark.sql.BoundStatement;
 import io.tidemark.sql.ParsedStatement;
@@ -48,6 +49,12 @@ public final class Template {
         && (lastPlan == null
             || lastPlan.state() != Future.State.SUCCESS
             || lastPlan.resultNow().usesShards());
+  }
+
+  /** Returns whether its latest plan's last run was a large scan. */
+  public boolean scansMuch() {
+    PreparedQuery query = lastPlan != null && lastPlan.state() == Future.State.SUCCESS ? lastPlan.resultNow().query() : null;
+    return query != null && query.scansMuch();
   }
 
   /** A plan has its session's time zone written into it, so each zone gets its own. */

@@ -26,6 +26,7 @@ public final class Planning implements AutoCloseable {
   private Vector @Nullable [] constants;
   private Snapshot.@Nullable Hold hold;
   private boolean scanning;
+  private @Nullable CompletableFuture<?> turn;
   private @Nullable CompletableFuture<?> earlyCommit;
 
   /** Plans a statement that is about to run. */
@@ -142,6 +143,9 @@ public final class Planning implements AutoCloseable {
 
   @Override
   public void close() {
+    if (turn != null) {
+      turn.cancel(false);
+    }
     if (scanning) {
       scanning = false;
       session.services().capacity().endScan();
@@ -165,6 +169,9 @@ public final class Planning implements AutoCloseable {
       return local;
     }
     if (snapshot == null) {
+      if (!hasTurn(template)) {
+        return null;
+      }
       snapshot = session.snapshot(runs && template.mayUseShards());
     }
     if (!session.waiter().isReady(snapshot)) {
@@ -172,6 +179,21 @@ public final class Planning implements AutoCloseable {
     }
     PendingDdl ddl = session.transaction().ddl();
     return template.planFor(ddl == null ? snapshot().catalog() : ddl.catalog(), zone());
+  }
+
+  /** A large scan waits for others before it takes its epoch, which costs every worker to keep. */
+  private boolean hasTurn(Template template) {
+    if (turn == null) {
+      if (!runs || !template.scansMuch()) {
+        return true;
+      }
+      turn = session.services().cluster().scanTurn();
+    }
+    if (!session.waiter().isReady(turn)) {
+      return false;
+    }
+    var _ = Waiter.result(turn);
+    return true;
   }
 
   private Zone zone() {

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.wire;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 
@@ -25,6 +27,16 @@ record Formats(boolean[] binary) {
       throw Message.violation(
           "bind message has %d formats for %d %s".formatted(binary.length, count, things));
     }
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Formats that && Arrays.equals(binary, that.binary);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(binary);
   }
 
   boolean isBinary(int index) {

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.types.text.Zone;
+import io.tidemark.query.SharedResult;
 import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.model.snapshots.Unit;
@@ -35,6 +37,9 @@ final class ShortQuery implements Cluster.Confirmation {
   private long rowsWritten;
   private int turns;
   private boolean over;
+
+  /** What decides the bytes of a result's rows. */
+  private record Encoding(Zone zone, Formats formats) {}
 
   ShortQuery(
       LoopState shared,
@@ -116,10 +121,14 @@ final class ShortQuery implements Cluster.Confirmation {
       while (rowsWritten < request.maxRows()) {
         switch (running.next()) {
           case Step.Rows(Batch rows) -> {
-            for (int row = 0; row < rows.size() && rowsWritten < request.maxRows(); row++) {
-              out.dataRow(columns, request.formats(), profile.zone(), rows, row);
-              rowsWritten++;
+            int count = (int) Math.min(rows.size(), request.maxRows() - rowsWritten);
+            SharedResult result = count == rows.size() ? running.shared() : null;
+            if (result == null) {
+              write(columns, rows, count);
+            } else {
+              writeShared(columns, result);
             }
+            rowsWritten += count;
             if (out.length() > ShortReplies.MAX_REPLY_BYTES) {
               handOverAsLong();
               return;
@@ -143,6 +152,26 @@ final class ShortQuery implements Cluster.Confirmation {
     } catch (RuntimeException | StackOverflowError _) {
       // Mostly a row that overflows the buffer. Anything else fails there again, and is reported.
       handOverAsLong();
+    }
+  }
+
+  private void write(List<Column> columns, Batch rows, int count) {
+    for (int row = 0; row < count; row++) {
+      shared.replies.dataRow(columns, request.formats(), profile.zone(), rows, row);
+    }
+  }
+
+  /** Copies the bytes that an earlier client got, or leaves its own for later ones. */
+  private void writeShared(List<Column> columns, SharedResult result) {
+    Encoding encoding = new Encoding(profile.zone(), request.formats());
+    byte[] known = result.encodings().get(encoding);
+    if (known != null) {
+      shared.replies.repeat(known);
+      return;
+    }
+    byte[] written = shared.replies.record(() -> write(columns, result.rows(), result.rows().size()));
+    if (result.encodings().size() < SharedResult.MAX_ENCODINGS) {
+      result.encodings().put(encoding, written);
     }
   }
 

@@ -41,7 +41,7 @@ final class Sharing {
   /** The rows' vectors, and their encodings for clients. */
   private static final int BYTES_PER_COLUMN = 200;
 
-  private static final int COPIES_OF_ROWS = 4;
+  private static final int COPIES_OF_ROWS = 2 + SharedResult.MAX_ENCODINGS;
 
   private final Shape shape;
   private final List<Table> tables;
