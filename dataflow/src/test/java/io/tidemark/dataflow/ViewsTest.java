@@ -195,9 +195,9 @@ class ViewsTest {
 
   @Test
   void groupsThatShareTheirFirstColumnLieInABandUnlessTheyDifferOnlyInTime() {
-    assertThat(spreadOfFirstColumn("", "shop, note")).isEqualTo(16);
-    assertThat(spreadOfFirstColumn("", "note, shop, day")).isEqualTo(16);
-    assertThat(spreadOfFirstColumn("", "shop % 3, note")).isEqualTo(16);
+    assertThat(spreadOfFirstColumn("", "shop, note")).isEqualTo(8);
+    assertThat(spreadOfFirstColumn("", "note, shop, day")).isEqualTo(8);
+    assertThat(spreadOfFirstColumn("", "shop % 3, note")).isEqualTo(8);
     assertThat(
             spreadOfFirstColumn(
                 "", "note, date_trunc('hour', timestamp '2027-01-01' + shop * interval '1 s')"))

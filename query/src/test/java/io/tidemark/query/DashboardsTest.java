@@ -117,7 +117,7 @@ class DashboardsTest {
                 "SELECT country FROM storefront_countries WHERE storefront = 'store-3' ORDER BY country LIMIT 3"))
         .containsExactly("C00", "C01", "C02");
     assertThat(client.query(SELLER_PAGE, "9000")).hasSize(20);
-    assertThat(client.access.pointRequests).isEqualTo(32);
+    assertThat(client.access.pointRequests).isEqualTo(8 + 16);
   }
 
   @Test

@@ -91,7 +91,8 @@ class IndexesTest {
   void theLastRowsOfAPrefixAreReadBackwards() {
     fill();
     indexed.database.create("CREATE INDEX ON v (a, b)");
-    assertThat(indexed.query("SELECT id FROM v WHERE a = 1 ORDER BY b DESC LIMIT 2")).containsExactly("2999", "2997");
+    assertThat(indexed.query("SELECT id FROM v WHERE a = 1 ORDER BY b DESC LIMIT 2"))
+        .containsExactly("2999", "2997");
     assertThat(indexed.access.pointRequests).isOne();
     assertThat(indexed.access.answerBytes).isLessThan(200);
   }
@@ -152,7 +153,10 @@ class IndexesTest {
     String where = " WHERE " + String.join(" AND ", conditions);
     boolean backward = random.nextBoolean();
     String order =
-        key.stream().skip(random.nextInt(fixed + 1)).map(part -> backward ? reversed(part) : part).collect(Collectors.joining(", "));
+        key.stream()
+            .skip(random.nextInt(fixed + 1))
+            .map(part -> backward ? reversed(part) : part)
+            .collect(Collectors.joining(", "));
     return switch (random.nextInt(6)) {
       case 0 -> "SELECT count(*), sum(id) FROM @ x" + where;
       case 1 ->
@@ -170,7 +174,9 @@ class IndexesTest {
   private static String reversed(String key) {
     boolean descending = key.contains("DESC");
     boolean nullsFirst = key.contains("FIRST") || key.endsWith("DESC");
-    return key.split(" ", 2)[0] + (descending ? "" : " DESC") + (nullsFirst ? " NULLS LAST" : " NULLS FIRST");
+    return key.split(" ", 2)[0]
+        + (descending ? "" : " DESC")
+        + (nullsFirst ? " NULLS LAST" : " NULLS FIRST");
   }
 
   private static String value(Random random, String column) {

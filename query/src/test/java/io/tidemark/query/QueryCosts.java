@@ -1,7 +1,5 @@
 package io.tidemark.query;
 
-import io.tidemark.storage.TableId;
-import java.util.BitSet;
 import com.sun.management.ThreadMXBean;
 import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.sql.ParsedStatement;
@@ -9,6 +7,7 @@ import io.tidemark.storage.Retention;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.Store;
 import io.tidemark.storage.Stores;
+import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
@@ -19,6 +18,7 @@ import io.tidemark.types.Vector;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +72,10 @@ final class QueryCosts {
   }
 
   private void load() {
-    database.create(Database.example("sources.sql") + Database.example("views.sql") + Database.example("dashboards.sql"));
+    database.create(
+        Database.example("sources.sql")
+            + Database.example("views.sql")
+            + Database.example("dashboards.sql"));
     for (int first = 0; first < items; first += EPOCH_EVENTS) {
       database.ingest("orders", orders(first, Math.min(items, first + EPOCH_EVENTS)));
       Stamp stamp = new Stamp(1, first / EPOCH_EVENTS + 1);
@@ -85,7 +88,9 @@ final class QueryCosts {
   private Batch orders(int from, int to) {
     Vector[] columns = Batch.vectorsOf(database.relation("orders").types());
     for (long i = from; i < to; i++) {
-      long[] leading = {i, i / SELLERS % HOURS * 3_600_000_000L + random.nextLong(3_600_000_000L), i, i % SELLERS, i};
+      long[] leading = {
+        i, i / SELLERS % HOURS * 3_600_000_000L + random.nextLong(3_600_000_000L), i, i % SELLERS, i
+      };
       for (int column = 0; column < leading.length; column++) {
         ((LongVector) columns[column]).add(leading[column]);
       }
@@ -124,18 +129,31 @@ final class QueryCosts {
   }
 
   private void measureDashboards(Supplier<String> seller) {
-    List<ParsedStatement> queries = ParsedStatement.parseAll(Database.example("dashboard-queries.sql"));
+    List<ParsedStatement> queries =
+        ParsedStatement.parseAll(Database.example("dashboard-queries.sql"));
     Supplier<String> storefront = () -> "store-" + seller.get();
-    Supplier<String> group = () -> Stream.generate(storefront).limit(5).collect(Collectors.joining(",", "{", "}"));
-    Supplier<String> hourAgo = () -> "1970-01-01 23:00:00." + random.nextInt(1_000_000);
+    Supplier<String> group =
+        () -> Stream.generate(storefront).limit(5).collect(Collectors.joining(",", "{", "}"));
+    Supplier<String> hourAgo = () -> "2000-01-01 23:00:00." + random.nextInt(1_000_000);
     Access access = new Access(true, Runnable::run);
     measure("headline", queries.get(0).text(), access, 100_000, List.of());
     measure("country_board", queries.get(1).text(), access, 100_000, List.of());
-    measure("country_chart", queries.get(2).text(), access, 100_000, List.of(() -> "C" + random.nextInt(COUNTRIES), hourAgo));
-    measure("market_chart", queries.get(3).text(), access, 20_000, List.of(() -> "1970-01-01 23:45"));
+    measure(
+        "country_chart",
+        queries.get(2).text(),
+        access,
+        100_000,
+        List.of(() -> "C" + random.nextInt(COUNTRIES), hourAgo));
+    measure(
+        "market_chart", queries.get(3).text(), access, 20_000, List.of(() -> "2000-01-01 23:45"));
     measure("storefront", queries.get(4).text(), access, 50_000, List.of(storefront));
     measure("storefront_group", queries.get(5).text(), access, 20_000, List.of(group));
-    measure("seller_page", queries.get(7).text(), access, 50_000, List.of(() -> "" + (1000 + random.nextInt(50_000))));
+    measure(
+        "seller_page",
+        queries.get(7).text(),
+        access,
+        50_000,
+        List.of(() -> "" + (1000 + random.nextInt(50_000))));
   }
 
   private void measure(

@@ -21,7 +21,9 @@ record Bisection(ShardReader reader, TableId table, BytesVector keys, BytesVecto
     while (wanted > 0) {
       foundKeys.clear();
       foundValues.clear();
-      int count = reader.scan(table, new KeyRange(from, to), null, wanted + SLACK_ROWS, foundKeys, foundValues);
+      int count =
+          reader.scan(
+              table, new KeyRange(from, to), null, wanted + SLACK_ROWS, foundKeys, foundValues);
       if (count < wanted + SLACK_ROWS) {
         for (int row = count - 1; row >= 0 && wanted > 0; row--, wanted--) {
           keys.addFrom(foundKeys, row);
@@ -44,7 +46,8 @@ record Bisection(ShardReader reader, TableId table, BytesVector keys, BytesVecto
     int length = 1 + Math.max(low.length, high == null ? 0 : high.length);
     BigInteger one = BigInteger.ONE.shiftLeft(Byte.SIZE * length);
     BigInteger sum =
-        new BigInteger(1, Arrays.copyOf(low, length)).add(high == null ? one : new BigInteger(1, Arrays.copyOf(high, length)));
+        new BigInteger(1, Arrays.copyOf(low, length))
+            .add(high == null ? one : new BigInteger(1, Arrays.copyOf(high, length)));
     byte[] digits = sum.shiftRight(1).add(one).toByteArray();
     return Arrays.copyOfRange(digits, 1, digits.length);
   }

@@ -27,8 +27,11 @@ public interface ShardReader {
       BytesVector keys,
       BytesVector values);
 
-  /** Appends the last rows in a range of an ordered table, the greatest key first, as a scan does. */
-  default int scanBackward(TableId table, KeyRange range, int limit, BytesVector keys, BytesVector values) {
+  /**
+   * Appends the last rows in a range of an ordered table, the greatest key first, as a scan does.
+   */
+  default int scanBackward(
+      TableId table, KeyRange range, int limit, BytesVector keys, BytesVector values) {
     return new Bisection(this, table, keys, values).appendLast(range.from(), range.to(), limit);
   }
 

@@ -20,19 +20,28 @@ class BackwardScanTest extends StoreStory {
     List<String> keys = Rows.keys(30_000);
     Rows.putAll(shard(), PRICES, keys, key -> key);
     Stamp pin = commit();
-    Rows.putAll(shard(), PRICES, keys, key -> key.startsWith("item 9") || key.endsWith("3") ? null : "new");
+    Rows.putAll(
+        shard(), PRICES, keys, key -> key.startsWith("item 9") || key.endsWith("3") ? null : "new");
     commit(pin.epoch());
     settle();
     Stamp latest = commit(pin.epoch());
-    Rows.putAll(shard(), PRICES, Rows.keys(40_000), key -> key.endsWith("7") ? null : "uncommitted");
+    Rows.putAll(
+        shard(), PRICES, Rows.keys(40_000), key -> key.endsWith("7") ? null : "uncommitted");
 
     for (Stamp stamp : List.of(pin, latest)) {
       ShardReader reader = shard().snapshot(stamp);
       compare(reader, KeyRange.ALL, 1000);
       for (int i = 0; i < 50; i++) {
         List<byte[]> ends =
-            Stream.generate(() -> "item " + random.nextInt(2000)).limit(2).sorted().map(key -> key.getBytes(UTF_8)).toList();
-        compare(reader, new KeyRange(ends.get(0), i % 5 == 0 ? null : ends.get(1)), 1 + random.nextInt(300));
+            Stream.generate(() -> "item " + random.nextInt(2000))
+                .limit(2)
+                .sorted()
+                .map(key -> key.getBytes(UTF_8))
+                .toList();
+        compare(
+            reader,
+            new KeyRange(ends.get(0), i % 5 == 0 ? null : ends.get(1)),
+            1 + random.nextInt(300));
       }
     }
   }
@@ -42,10 +51,14 @@ class BackwardScanTest extends StoreStory {
     BytesVector[] last = {new BytesVector(), new BytesVector()};
     reader.scan(PRICES, range, null, Integer.MAX_VALUE, all[0], all[1]);
     int count = reader.scanBackward(PRICES, range, limit, last[0], last[1]);
-    assertThat(text(last)).hasSize(count).isEqualTo(text(all).reversed().stream().limit(limit).toList());
+    assertThat(text(last))
+        .hasSize(count)
+        .isEqualTo(text(all).reversed().stream().limit(limit).toList());
   }
 
   private static List<String> text(BytesVector[] rows) {
-    return IntStream.range(0, rows[0].size).mapToObj(row -> rows[0].text(row) + "=" + rows[1].text(row)).toList();
+    return IntStream.range(0, rows[0].size)
+        .mapToObj(row -> rows[0].text(row) + "=" + rows[1].text(row))
+        .toList();
   }
 }

@@ -37,7 +37,7 @@ public abstract sealed class Partitioner {
 
   /** Places keys that start with these columns in their bands. */
   public static Partitioner inBands(Placement.Banded band, List<Field> key, int shardCount) {
-    int width = Placement.Banded.width(shardCount);
+    int width = band.width(shardCount);
     // Groups are placed by their whole key, and an index by its first column or its whole row.
     Partitioner places =
         band.shardKeyLength() == 1
@@ -50,8 +50,7 @@ public abstract sealed class Partitioner {
   public static Partitioner toBandStart(Placement.Banded band, List<Field> key, int shardCount) {
     if (band.bandKeyLength() == 0) {
       // Indexes with neighbouring ids get neighbouring bands.
-      return new Fixed(
-          (int) ((long) band.seed() * Placement.Banded.width(shardCount) % shardCount));
+      return new Fixed((int) ((long) band.seed() * band.width(shardCount) % shardCount));
     }
     return byPrefix(key.stream().limit(band.bandKeyLength()).map(Field::type).toList(), shardCount);
   }

@@ -29,9 +29,12 @@ public sealed interface Placement {
    * @param seed picks the band if no columns do
    */
   record Banded(int bandKeyLength, int shardKeyLength, int seed) implements Placement {
-    /** Returns how many shards a band has. This is part of the stored format. */
-    public static int width(int shardCount) {
-      return Math.min(16, shardCount);
+    /**
+     * Returns how many shards a band has, which is part of the stored format. Each costs a read one
+     * seek. A whole index must make do with one band, so that is wider.
+     */
+    public int width(int shardCount) {
+      return Math.min(bandKeyLength == 0 ? 16 : 8, shardCount);
     }
   }
 

@@ -112,7 +112,10 @@ public sealed interface StoredLayout
     if (columnCount >= shardKeyLength()) {
       return 1;
     }
-    return columnCount >= bandKeyLength() ? Placement.Banded.width(shardCount) : shardCount;
+    Placement.Banded bands = bands();
+    return bands != null && columnCount >= bands.bandKeyLength()
+        ? bands.width(shardCount)
+        : shardCount;
   }
 
   /** Returns an encoder of the first {@code columnCount} key columns, for one thread. */

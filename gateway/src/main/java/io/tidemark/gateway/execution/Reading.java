@@ -1,9 +1,9 @@
 package io.tidemark.gateway.execution;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.query.SharedResult;
 import io.tidemark.query.Cursor;
+import io.tidemark.query.SharedResult;
 import io.tidemark.query.Step;
+import org.jspecify.annotations.Nullable;
 
 /** A SELECT or an EXPLAIN, which yields a cursor's rows. */
 record Reading(Cursor cursor, boolean explains) implements Execution {

@@ -1,7 +1,7 @@
 package io.tidemark.gateway.planning;
 
-import io.tidemark.query.PreparedQuery;
 import io.tidemark.plan.Catalog;
+import io.tidemark.query.PreparedQuery;
 import io.tidemark.sql.BoundStatement;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.SqlException;
@@ -53,7 +53,10 @@ public final class Template {
 
   /** Returns whether its latest plan's last run was a large scan. */
   public boolean scansMuch() {
-    PreparedQuery query = lastPlan != null && lastPlan.state() == Future.State.SUCCESS ? lastPlan.resultNow().query() : null;
+    PreparedQuery query =
+        lastPlan != null && lastPlan.state() == Future.State.SUCCESS
+            ? lastPlan.resultNow().query()
+            : null;
     return query != null && query.scansMuch();
   }
 

@@ -1,9 +1,9 @@
 package io.tidemark.gateway.wire;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Which parameters or result columns are in binary: none, all, or each as it says. */
 record Formats(boolean[] binary) {

@@ -1,7 +1,5 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.types.text.Zone;
-import io.tidemark.query.SharedResult;
 import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.model.snapshots.Unit;
@@ -11,10 +9,12 @@ import io.tidemark.gateway.execution.Execution;
 import io.tidemark.gateway.execution.Executions;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Waiter;
+import io.tidemark.query.SharedResult;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.text.Zone;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -169,7 +169,8 @@ final class ShortQuery implements Cluster.Confirmation {
       shared.replies.repeat(known);
       return;
     }
-    byte[] written = shared.replies.record(() -> write(columns, result.rows(), result.rows().size()));
+    byte[] written =
+        shared.replies.record(() -> write(columns, result.rows(), result.rows().size()));
     if (result.encodings().size() < SharedResult.MAX_ENCODINGS) {
       result.encodings().put(encoding, written);
     }

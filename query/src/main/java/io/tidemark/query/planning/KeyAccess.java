@@ -105,7 +105,8 @@ record KeyAccess(
   /** Plans the read alone. */
   RowSource.Factory read(BitSet needed) {
     StoredLayout layout = chain.layout();
-    boolean merges = span.backward() || (span.cut() != null && parts.size() < layout.shardKeyLength());
+    boolean merges =
+        span.backward() || (span.cut() != null && parts.size() < layout.shardKeyLength());
     return Steps.chain(
         chain.withStoredConditions(remaining),
         needed,

@@ -24,8 +24,10 @@ final class KeySpans {
       return KeySpan.ALL;
     }
     boolean forward = sort != null && follows(chain, fixed, sort, false);
-    boolean backward = !forward && sort != null && sort.limit() != null && follows(chain, fixed, sort, true);
-    return new KeySpan(List.of(), bounds(chain, fixed), forward || backward ? sort : null, backward);
+    boolean backward =
+        !forward && sort != null && sort.limit() != null && follows(chain, fixed, sort, true);
+    return new KeySpan(
+        List.of(), bounds(chain, fixed), forward || backward ? sort : null, backward);
   }
 
   /** Returns the span that the first bounded key column gives, whatever those before it are. */
@@ -35,7 +37,10 @@ final class KeySpans {
       KeySpan.Bounds bounds = bounds(chain, position);
       if (bounds != null) {
         return new KeySpan(
-            IntStream.range(0, position).mapToObj(i -> key.get(i).at(i)).toList(), bounds, null, false);
+            IntStream.range(0, position).mapToObj(i -> key.get(i).at(i)).toList(),
+            bounds,
+            null,
+            false);
       }
     }
     return KeySpan.ALL;
@@ -124,7 +129,11 @@ final class KeySpans {
       if (!constant.contains(column)
           && (position == key.size()
               || !key.get(position++)
-                  .equals(new SortKey(column, wanted.descending() ^ backward, wanted.nullsFirst() ^ backward)))) {
+                  .equals(
+                      new SortKey(
+                          column,
+                          wanted.descending() ^ backward,
+                          wanted.nullsFirst() ^ backward)))) {
         return false;
       }
     }

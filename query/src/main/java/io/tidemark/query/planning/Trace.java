@@ -91,7 +91,9 @@ final class Trace {
     note(
         what
             + (bounds == null ? "" : "; range of " + chain.columnName(bounds.column().column()))
-            + (span.cut() == null ? "" : span.backward() ? "; in reverse key order" : "; in key order")
+            + (span.cut() == null
+                ? ""
+                : span.backward() ? "; in reverse key order" : "; in key order")
             + (filtered ? "; filter" : ""));
   }
 

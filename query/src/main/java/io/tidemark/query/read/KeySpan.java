@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param cut an ORDER BY that the keys follow, so that only as many rows matter as it lets through
  * @param backward whether they follow it from the last to the first
  */
-public record KeySpan(List<Field> skipped, @Nullable Bounds bounds, Rel.@Nullable Sort cut, boolean backward) {
+public record KeySpan(
+    List<Field> skipped, @Nullable Bounds bounds, Rel.@Nullable Sort cut, boolean backward) {
   public static final KeySpan ALL = new KeySpan(List.of(), null, null, false);
 
   /** The least and the greatest wanted value of a column. */

@@ -1,6 +1,5 @@
 package io.tidemark.query.read;
 
-import java.util.Comparator;
 import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Expr;
@@ -17,6 +16,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.RowOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -24,8 +24,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the rows of one prefix, which may be empty, in the order of their keys or against it, from all the shards
- * that they lie in. It takes a few rows from each, and more only from those that run out.
+ * Reads the rows of one prefix, which may be empty, in the order of their keys or against it, from
+ * all the shards that they lie in. It takes a few rows from each, and more only from those that run
+ * out.
  */
 public final class MergedRead implements RowSource {
   /** All shards together hand over about this many rows at a time. */
@@ -180,7 +181,10 @@ public final class MergedRead implements RowSource {
   }
 
   private void read(Stream stream) {
-    KeyRange rest = stream.keys.size == 0 ? range : RangeRead.rest(range, stream.keys.bytes(stream.keys.size - 1), backward);
+    KeyRange rest =
+        stream.keys.size == 0
+            ? range
+            : RangeRead.rest(range, stream.keys.bytes(stream.keys.size - 1), backward);
     bufferedBytes -= stream.keys.used + stream.values.used;
     stream.keys.clear();
     stream.values.clear();
@@ -191,7 +195,9 @@ public final class MergedRead implements RowSource {
     ShardAccess access = execution.context().shards();
     ShardReader local = access.local(stream.shard);
     RangeRead here = new RangeRead(layout.table(), rest, stream.chunkRows, backward);
-    if (local != null && KeyRead.tryInPlace(stream.keys, stream.values, () -> here.run(local, stream.keys, stream.values))) {
+    if (local != null
+        && KeyRead.tryInPlace(
+            stream.keys, stream.values, () -> here.run(local, stream.keys, stream.values))) {
       filled(stream);
       return;
     }

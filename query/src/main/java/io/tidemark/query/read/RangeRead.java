@@ -15,7 +15,8 @@ public record RangeRead(TableId table, KeyRange range, int maxRows, boolean back
   public static byte[] serve(WireReader request, ShardReader shard) {
     BytesVector keys = new BytesVector();
     BytesVector values = new BytesVector();
-    new RangeRead(request.readTable(), request.readRange(), request.readInt(), request.readBoolean())
+    new RangeRead(
+            request.readTable(), request.readRange(), request.readInt(), request.readBoolean())
         .run(shard, keys, values);
     return new WireWriter().writeVector(keys, 0).writeVector(values, 0).toBytes();
   }
@@ -42,6 +43,12 @@ public record RangeRead(TableId table, KeyRange range, int maxRows, boolean back
   }
 
   byte[] encode() {
-    return RequestKind.READ_RANGE.begin().writeTable(table).writeRange(range).writeLong(maxRows).writeBoolean(backward).toBytes();
+    return RequestKind.READ_RANGE
+        .begin()
+        .writeTable(table)
+        .writeRange(range)
+        .writeLong(maxRows)
+        .writeBoolean(backward)
+        .toBytes();
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.query.worker;
 
-import io.tidemark.query.read.RangeRead;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidemark.query.BackupPages;
@@ -9,6 +8,7 @@ import io.tidemark.query.planning.FragmentPlan;
 import io.tidemark.query.read.Fragment;
 import io.tidemark.query.read.KeyRead;
 import io.tidemark.query.read.PageRequest;
+import io.tidemark.query.read.RangeRead;
 import io.tidemark.query.read.Sweep;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;

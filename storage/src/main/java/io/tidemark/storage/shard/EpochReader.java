@@ -1,12 +1,12 @@
 package io.tidemark.storage.shard;
 
-import io.tidemark.storage.table.Page;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.segment.Lookup;
 import io.tidemark.storage.segment.Stack;
 import io.tidemark.storage.table.Cursor;
+import io.tidemark.storage.table.Page;
 import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.BytesVector;
@@ -142,7 +142,8 @@ class EpochReader implements ShardReader {
   }
 
   @Override
-  public int scanBackward(TableId id, KeyRange range, int limit, BytesVector keys, BytesVector values) {
+  public int scanBackward(
+      TableId id, KeyRange range, int limit, BytesVector keys, BytesVector values) {
     int end = keys.size + limit;
     Page page = new Page();
     while (keys.size < end) {
@@ -156,7 +157,10 @@ class EpochReader implements ShardReader {
           break;
         }
         table.rows.collectBackward(range, Math.min(end - keys.size, Page.MAX_ROWS), page);
-        range = page.isLast() ? range : new KeyRange(range.from(), Row.keyBytes(page.row(page.size() - 1)));
+        range =
+            page.isLast()
+                ? range
+                : new KeyRange(range.from(), Row.keyBytes(page.row(page.size() - 1)));
         for (int i = 0; i < page.size(); i++) {
           page.set(i, tables.visible(page.row(i), epoch));
         }

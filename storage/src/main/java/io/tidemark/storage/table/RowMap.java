@@ -1,6 +1,7 @@
 package io.tidemark.storage.table;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.memory.Memory;
@@ -147,7 +148,8 @@ public final class RowMap {
   public void collectBackward(KeyRange range, int limit, Page page) {
     page.reset(limit);
     byte[] to = range.to();
-    requireNonNull(order).collectBackward(newKey().set(range.from()), to == null ? null : newKey().set(to), page);
+    requireNonNull(order)
+        .collectBackward(newKey().set(range.from()), to == null ? null : newKey().set(to), page);
     page.prefetch(bytesToPrefetch());
   }
 
