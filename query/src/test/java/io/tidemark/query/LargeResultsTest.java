@@ -27,6 +27,7 @@ class LargeResultsTest {
                 CREATE MATERIALIZED VIEW by_id AS SELECT id, max(bucket) AS bucket FROM s GROUP BY id;
                 CREATE MATERIALIZED VIEW by_bucket WITH (shard_by = 'first_column') AS
                   SELECT bucket, id, count(*) AS n FROM s WHERE id < 7000 GROUP BY bucket, id;
+                CREATE MATERIALIZED VIEW by_parity AS SELECT bucket % 2 AS odd, id, count(*) FROM s GROUP BY 1, 2;
                 CREATE MATERIALIZED VIEW buckets AS SELECT bucket FROM s;
                 """);
     database.ingest("s", IntStream.range(0, ROWS).mapToObj(id -> id + "," + id % 5));
@@ -48,6 +49,17 @@ class LargeResultsTest {
     assertThat(client.access.bulkRequests).as("two pages of each shard, three times").isEqualTo(18);
     assertThat(client.access.mostInFlight).isGreaterThan(1);
     assertThat(client.access.answerBytes).isLessThan(2000);
+  }
+
+  @Test
+  void aPrefixThatTurnsOutHugeIsWorkedOnNextToTheData() {
+    Client.Prepared sum = client.prepare("SELECT count(*), sum(id) FROM by_parity WHERE odd = $1");
+    assertThat(client.query(sum, "2")).containsExactly("0|null");
+    assertThat(client.access.bulkRequests).isZero();
+    assertThat(client.query(sum, "1")).containsExactly("60000|4499970000");
+    assertThat(client.query("SELECT id FROM by_parity WHERE odd = 0 ORDER BY -id LIMIT 2"))
+        .containsExactly("149999", "149997");
+    assertThat(client.access.bulkRequests).isEqualTo(6);
   }
 
   @Test

@@ -155,6 +155,10 @@ public final class Execution {
     work += units;
   }
 
+  long work() {
+    return work;
+  }
+
   public boolean shouldYield() {
     return work >= turnEnd;
   }

@@ -117,6 +117,15 @@ record KeyAccess(
                     : new Lookup(execution, layout, parts, span, remaining, shape));
   }
 
+  /** Returns whether it reads all rows that have one value in the first key column. */
+  boolean isOneValueOfFirstColumn() {
+    return parts.size() == 1
+        && !isWhole(chain.layout(), parts)
+        && span.bounds() == null
+        && parts.getFirst() instanceof KeyPart.Constants(List<Expr> values)
+        && values.size() == 1;
+  }
+
   /** A whole key beats any prefix, a longer prefix a shorter, and then the span decides. */
   private int merit() {
     return isWhole(chain.layout(), parts)

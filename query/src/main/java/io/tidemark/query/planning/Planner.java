@@ -5,6 +5,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.query.operator.Concatenation;
+import io.tidemark.query.operator.Escalation;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.operator.Grouper;
 import io.tidemark.query.operator.RowSource;
@@ -18,6 +19,7 @@ import io.tidemark.query.read.ShardScan;
 import io.tidemark.types.SqlException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -76,8 +78,7 @@ final class Planner {
     Rel.Sort sort = rel instanceof Rel.Sort found ? found : null;
     KeyAccess lookUp = KeyAccess.find(chain, sort).orElse(null);
     if (lookUp != null) {
-      Rel.Unary rest = sort != null && lookUp.span().cut() != null ? withoutOrder(sort) : rel;
-      return trace.operator(label(rest), () -> Steps.over(rest, needed, lookUp.plan(read, trace)));
+      return overLookUp(rel, needed, lookUp);
     }
     ScanAccess access = ScanAccess.best(chain, sort);
     if (sort != null && access.span().cut() != null) {
@@ -85,27 +86,43 @@ final class Planner {
       return trace.operator(
           label(limit), () -> Steps.over(limit, needed, inKeyOrder(access, read)));
     }
-    UnaryOperator<RowSource.Factory> whole = rows -> Steps.over(rel, needed, rows);
-    if (rel instanceof Rel.Aggregate aggregate) {
-      return trace.operator(
-          label(rel) + ", first in each shard",
-          () ->
-              adaptive(
-                  access,
-                  read,
-                  whole,
-                  Steps.group(
-                      aggregate, Grouper.Role.FINAL, scan(access, aggregate, new BitSet()))));
-    }
-    Rel thinned = thinned(rel);
     return trace.operator(
-        label(rel) + (thinned == null ? "" : ", first in each shard"),
+        label(rel) + (isSplit(rel) ? ", first in each shard" : ""),
         () ->
             adaptive(
                 access,
                 read,
-                whole,
-                whole.apply(scan(access, thinned == null ? rel.input() : thinned, read))));
+                rows -> Steps.over(rel, needed, rows),
+                atShards(access, rel, needed)));
+  }
+
+  private RowSource.Factory overLookUp(Rel.Unary rel, BitSet needed, KeyAccess lookUp) {
+    BitSet read = Steps.inputColumns(rel, needed);
+    boolean inOrder = lookUp.span().cut() != null;
+    Rel.Unary rest = inOrder && rel instanceof Rel.Sort sort ? withoutOrder(sort) : rel;
+    RowSource.Factory here =
+        trace.operator(label(rest), () -> Steps.over(rest, needed, lookUp.plan(read, trace)));
+    if (inOrder || !isSplit(rel) || !lookUp.isOneValueOfFirstColumn()) {
+      return here;
+    }
+    Chain chain = lookUp.chain();
+    ScanAccess access = new ScanAccess(chain, KeySpans.of(chain, 0, null));
+    RowSource.Factory forMany = execution -> atShards(access, rel, needed).create(execution);
+    return execution -> new Escalation(execution, here.create(execution), forMany);
+  }
+
+  /** Returns whether the shards can do most of an operator's work. */
+  private static boolean isSplit(Rel.Unary rel) {
+    return rel instanceof Rel.Aggregate || thinned(rel) != null;
+  }
+
+  /** Plans an operator over a scan, with as much of it next to the data as can be. */
+  private RowSource.Factory atShards(ScanAccess access, Rel.Unary rel, BitSet needed) {
+    if (rel instanceof Rel.Aggregate aggregate) {
+      return Steps.group(aggregate, Grouper.Role.FINAL, scan(access, aggregate, new BitSet()));
+    }
+    Rel pushed = Objects.requireNonNullElse(thinned(rel), rel.input());
+    return Steps.over(rel, needed, scan(access, pushed, Steps.inputColumns(rel, needed)));
   }
 
   private static Rel.Sort withoutOrder(Rel.Sort sort) {
@@ -120,12 +137,13 @@ final class Planner {
   }
 
   /** Plans a scan that runs the chain and what is above it here, if it finds few rows. */
-  private static RowSource.Factory adaptive(
+  private RowSource.Factory adaptive(
       ScanAccess access,
       BitSet read,
       UnaryOperator<RowSource.Factory> above,
       RowSource.Factory atShards) {
     Chain chain = access.chain();
+    trace.scan(chain, access.span());
     AdaptiveScan.Plan plan =
         new AdaptiveScan.Plan(
             chain.layout(),
@@ -163,7 +181,6 @@ final class Planner {
 
   private RowSource.Factory scan(ScanAccess access, Rel wanted, BitSet needed) {
     Chain chain = access.chain();
-    trace.scan(chain, access.span());
     Rel pushed = Rels.rescanned(wanted, _ -> chain.scan().relation());
     Fragment fragment =
         new Fragment(

@@ -150,7 +150,7 @@ public final class RowMap {
     byte[] to = range.to();
     requireNonNull(order)
         .collectBackward(newKey().set(range.from()), to == null ? null : newKey().set(to), page);
-    page.prefetch(bytesToPrefetch());
+    page.prefetch(Row.USUAL_BYTES);
   }
 
   public void free() {
