@@ -171,7 +171,7 @@ public final class Copies implements EpochPipeline.Replicas {
   }
 
   public List<ToCoordinator.Holding> durable() {
-    return holdings(copies.keySet(), shard -> copy(shard).durable);
+    return holdings(copies.keySet(), shard -> copy(shard).ready());
   }
 
   /** Groups shards by their heads, leaving out those without one. */
@@ -262,6 +262,10 @@ public final class Copies implements EpochPipeline.Replicas {
         if (!run.isEmpty()) {
           runs.add(run);
         }
+        if (run.size() == 1 && isInSync(copy) && context.clock().wallMillis() / 3000 % 2 == 0) {
+          context.shard(copy.shard).logAhead(run.getFirst());
+          copy.loggedAhead = copy.queued;
+        }
         // A transfer will bring all that is committed by the time it starts.
         copy.early.headMap(Math.max(copy.queued.epoch(), dueEpoch), true).clear();
       }
@@ -270,6 +274,7 @@ public final class Copies implements EpochPipeline.Replicas {
       }
     }
     applying.add(runs);
+    syncIfEpochIsWhole();
   }
 
   private void applied(List<Delta> heads) {
@@ -283,6 +288,9 @@ public final class Copies implements EpochPipeline.Replicas {
     }
     syncIfEpochIsWhole();
     applyEarly(waiting);
+    if (heads.stream().anyMatch(head -> head.stamp().equals(copy(head.shard()).durable))) {
+      context.statusChanged().run();
+    }
     onApplied.run();
   }
 
@@ -294,7 +302,7 @@ public final class Copies implements EpochPipeline.Replicas {
                     || (!copy.transferring
                         && copy.queued.epoch() >= committed.epoch()
                         && isHolder(copy.shard)))
-            .mapToLong(copy -> copy.applied.epoch())
+            .mapToLong(copy -> copy.logged().epoch())
             .min()
             .orElse(syncedEpoch);
     if (whole > syncedEpoch) {
@@ -308,7 +316,7 @@ public final class Copies implements EpochPipeline.Replicas {
     List<Synced> heads =
         copies.values().stream()
             .filter(copy -> !copy.transferring)
-            .map(copy -> new Synced(copy, copy.applied, copy.attempts))
+            .map(copy -> new Synced(copy, copy.logged(), copy.attempts))
             .toList();
     long bytes = unsyncedBytes;
     syncsRunning++;

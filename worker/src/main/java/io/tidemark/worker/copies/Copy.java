@@ -18,6 +18,9 @@ final class Copy {
 
   Stamp applied;
 
+  /** A delta that the log got before it was applied. */
+  Stamp loggedAhead = Stamp.ORIGIN;
+
   /** What the disk is known to hold. Null if nothing is, as during a transfer. */
   @Nullable Stamp durable;
 
@@ -33,6 +36,15 @@ final class Copy {
     this.queued = head;
     this.applied = head;
     this.retryNanos = nowNanos;
+  }
+
+  Stamp logged() {
+    return loggedAhead.equals(queued) ? queued : applied;
+  }
+
+  /** Returns the head that a commit may count: it is on disk, and can be read. */
+  @Nullable Stamp ready() {
+    return durable != null && durable.epoch() > applied.epoch() ? applied : durable;
   }
 
   boolean isIdle() {
