@@ -23,9 +23,6 @@ public interface Shard {
   /** Takes in a leader's delta, whose predecessor must be the head, and queues it for the disk. */
   void apply(Delta delta);
 
-  /** Queues a delta for the disk at once, so that a sync can overlap its {@link #apply}. */
-  void logAhead(Delta delta);
-
   /**
    * Discards the open epoch and all deltas after this epoch, on disk too by the next {@link
    * Store#sync}. The epoch must not lie before one that the store was told is committed.

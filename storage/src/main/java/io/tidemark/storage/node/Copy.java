@@ -47,10 +47,6 @@ final class Copy {
 
   private final NodeFiles files;
   private @Nullable Retention awaited;
-
-  /** The delta after the head, if the log has it already. */
-  private @Nullable Logged ahead;
-
   private long changes;
   private long changesAtLastVisit = -1;
 
@@ -96,12 +92,6 @@ final class Copy {
     collectAndLog(predecessor, delta.changes(), retention);
   }
 
-  synchronized void logAhead(Delta delta) {
-    Epoch head = state.head();
-    LogRecord record = new LogRecord.Append(id, head.logPosition, head.stamp(), delta.stamp(), state.horizon(), delta.changes());
-    ahead = new Logged(delta.stamp(), files.append(record));
-  }
-
   /** Takes in a record of another node's log. */
   synchronized void copy(LogRecord.Append record) {
     Epoch predecessor = state.head();
@@ -138,9 +128,7 @@ final class Copy {
           "shard %d cannot roll back to epoch %d: %s is committed"
               .formatted(shard, epoch, retention.committed()));
     }
-    if (state.rollBackTo(epoch) || ahead != null) {
-      epoch = Math.min(epoch, state.head().stamp().epoch());
-      ahead = null;
+    if (state.rollBackTo(epoch)) {
       files.append(new LogRecord.RollBack(id, epoch));
     }
   }
@@ -171,12 +159,12 @@ final class Copy {
     List<Epoch> recent = state.recentEpochs();
     return new Logged(
         recent.getFirst().stamp(),
-        recent.size() > 1 ? recent.get(1).logPosition : Math.min(replayedUpTo, ahead == null ? files.log.end() : ahead.position));
+        recent.size() > 1 ? recent.get(1).logPosition : Math.min(replayedUpTo, files.log.end()));
   }
 
   /** Tells whether there are deltas after the horizon, and all were logged before the position. */
   synchronized boolean isStuckBefore(long position) {
-    return ahead == null && state.recentEpochs().size() > 1 && state.head().logPosition < position;
+    return state.recentEpochs().size() > 1 && state.head().logPosition < position;
   }
 
   /**
@@ -220,11 +208,6 @@ final class Copy {
 
   private void log(Epoch predecessor, byte[] delta) {
     Epoch head = state.head();
-    if (ahead != null) {
-      head.logPosition = ahead.position;
-      ahead = null;
-      return;
-    }
     head.logPosition =
         files.append(
             new LogRecord.Append(

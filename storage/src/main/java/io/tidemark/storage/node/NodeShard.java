@@ -43,11 +43,6 @@ final class NodeShard implements Shard {
   }
 
   @Override
-  public void logAhead(Delta delta) {
-    copy.logAhead(delta);
-  }
-
-  @Override
   public void rollBackTo(long epoch) {
     copy.rollBackTo(epoch, store.retention());
   }

@@ -171,7 +171,7 @@ public final class Copies implements EpochPipeline.Replicas {
   }
 
   public List<ToCoordinator.Holding> durable() {
-    return holdings(copies.keySet(), shard -> copy(shard).ready());
+    return holdings(copies.keySet(), shard -> copy(shard).durable);
   }
 
   /** Groups shards by their heads, leaving out those without one. */
@@ -262,10 +262,6 @@ public final class Copies implements EpochPipeline.Replicas {
         if (!run.isEmpty()) {
           runs.add(run);
         }
-        if (run.size() == 1 && isInSync(copy) && context.clock().wallMillis() / 3000 % 2 == 0) {
-          context.shard(copy.shard).logAhead(run.getFirst());
-          copy.loggedAhead = copy.queued;
-        }
         // A transfer will bring all that is committed by the time it starts.
         copy.early.headMap(Math.max(copy.queued.epoch(), dueEpoch), true).clear();
       }
@@ -274,7 +270,6 @@ public final class Copies implements EpochPipeline.Replicas {
       }
     }
     applying.add(runs);
-    syncIfEpochIsWhole();
   }
 
   private void applied(List<Delta> heads) {
@@ -288,9 +283,6 @@ public final class Copies implements EpochPipeline.Replicas {
     }
     syncIfEpochIsWhole();
     applyEarly(waiting);
-    if (heads.stream().anyMatch(head -> head.stamp().equals(copy(head.shard()).durable))) {
-      context.statusChanged().run();
-    }
     onApplied.run();
   }
 
@@ -302,7 +294,7 @@ public final class Copies implements EpochPipeline.Replicas {
                     || (!copy.transferring
                         && copy.queued.epoch() >= committed.epoch()
                         && isHolder(copy.shard)))
-            .mapToLong(copy -> copy.logged().epoch())
+            .mapToLong(copy -> copy.applied.epoch())
             .min()
             .orElse(syncedEpoch);
     if (whole > syncedEpoch) {
@@ -316,7 +308,7 @@ public final class Copies implements EpochPipeline.Replicas {
     List<Synced> heads =
         copies.values().stream()
             .filter(copy -> !copy.transferring)
-            .map(copy -> new Synced(copy, copy.logged(), copy.attempts))
+            .map(copy -> new Synced(copy, copy.applied, copy.attempts))
             .toList();
     long bytes = unsyncedBytes;
     syncsRunning++;

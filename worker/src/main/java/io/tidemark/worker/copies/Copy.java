@@ -18,9 +18,6 @@ final class Copy {
 
   Stamp applied;
 
-  /** A delta that the log got before it was applied. */
-  Stamp loggedAhead = Stamp.ORIGIN;
-
   /** What the disk is known to hold. Null if nothing is, as during a transfer. */
   @Nullable Stamp durable;
 
@@ -36,15 +33,6 @@ final class Copy {
     this.queued = head;
     this.applied = head;
     this.retryNanos = nowNanos;
-  }
-
-  Stamp logged() {
-    return loggedAhead.equals(queued) ? queued : applied;
-  }
-
-  /** Returns the head that a commit may count: it is on disk, and can be read. */
-  @Nullable Stamp ready() {
-    return durable != null && durable.epoch() > applied.epoch() ? applied : durable;
   }
 
   boolean isIdle() {
