@@ -18,6 +18,7 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
+import io.tidemark.runtime.Ticker;
 import io.tidemark.storage.Retention;
 import io.tidemark.storage.Shard;
 import io.tidemark.storage.ShardReader;
@@ -55,6 +56,7 @@ import org.slf4j.LoggerFactory;
 public final class Worker {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
   private static final Duration TICK = Duration.ofMillis(100);
+  private static final Duration RESTING_TICK = Duration.ofMillis(500);
   private static final Duration RETRY_DATAFLOW_AFTER = Duration.ofSeconds(1);
 
   private final Platform platform;
@@ -63,6 +65,7 @@ public final class Worker {
   private final StoreKeeper keeper;
   private final Loop control;
   private final Loop copyLoop;
+  private final Ticker ticker;
   private final List<Lane> lanes;
   private final Utilisation utilisation;
   private final Uplink uplink;
@@ -76,6 +79,7 @@ public final class Worker {
   private Placement placement = Placement.NONE;
   private List<ToCoordinator.Holding> durable = List.of();
   private long incarnation;
+  private boolean resting;
 
   private boolean rehearsing;
   private boolean warm;
@@ -98,6 +102,7 @@ public final class Worker {
     this.network = platform.network();
     this.connectors = connectors;
     control = platform.newLoop("worker");
+    ticker = new Ticker(control, platform.clock(), this::tick);
     copyLoop = platform.newBulkLoop("copy");
     keeper =
         new StoreKeeper(
@@ -121,7 +126,7 @@ public final class Worker {
     worker.listen();
     worker.keeper.open();
     platform.offerProbe(worker.control, worker::obstacle);
-    worker.control.repeat(TICK, worker::tick);
+    worker.control.execute(() -> worker.ticker.within(TICK));
     worker.reports.start(worker.copyLoop, worker.keeper::store);
     return worker;
   }
@@ -230,6 +235,7 @@ public final class Worker {
       case ToWorker.Assign(var changes) -> place(PlacementChange.apply(placement, changes));
       case ToWorker.Rehearse(EpochPlan plan) -> rehearse(plan);
       case ToWorker.Barrier barrier -> {
+        setResting(barrier.resting());
         warm = true;
         inGeneration(current -> current.receive(barrier));
       }
@@ -257,6 +263,7 @@ public final class Worker {
     boolean newGeneration = next.generation() > placement.generation();
     next.addressesSince(placement).forEach(network::introduce);
     placement = next;
+    setResting(false);
     if (!newGeneration) {
       inGeneration(current -> current.place(next));
       return;
@@ -318,13 +325,21 @@ public final class Worker {
     }
   }
 
-  private void tick() {
+  private void setResting(boolean now) {
+    resting = now;
+    if (!now) {
+      ticker.within(TICK);
+    }
+  }
+
+  private Duration tick() {
     inGeneration(current -> {
       Copies copies = current.copies();
       if (copies != null) {
         copies.tick();
       }
     });
+    return resting ? RESTING_TICK : TICK;
   }
 
   private StatusReports.Standing standing() {

@@ -82,8 +82,14 @@ final class Builds {
       if (course != null) {
         boolean readsTables = view.reads().stream().anyMatch(input -> !isReplayed(catalog, input));
         // Users' tables lie in one shard, so there is nothing to spread over epochs.
-        boolean spread = view.reads().stream().anyMatch(input -> !isReplayed(catalog, input) && !(catalog.get(input) instanceof Relation.Table));
-        int to = spread || (readsTables && shardsPerLoad == 0) ? Math.min(shards, course.loadedShards + shardsPerLoad) : shards;
+        boolean spread =
+            view.reads().stream()
+                .anyMatch(input ->
+                    !isReplayed(catalog, input) && !(catalog.get(input) instanceof Relation.Table));
+        int to =
+            spread || (readsTables && shardsPerLoad == 0)
+                ? Math.min(shards, course.loadedShards + shardsPerLoad)
+                : shards;
         loads.add(new EpochPlan.Load(view.id(), course.loadedShards, to));
         course.loadedShards = to;
       }
