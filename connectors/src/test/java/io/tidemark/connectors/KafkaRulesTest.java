@@ -10,12 +10,14 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -327,8 +329,21 @@ class KafkaRulesTest {
       topic.readTo(0, 2);
     }
 
+    // It has fetched all that it may hold, so it asks for nothing when the broker is back.
+    TestTopic full = create("full", 1, Map.of());
+    var producer = full.producer(Map.of());
+    for (int i = 0; i < 40; i++) {
+      var _ = producer.send(new ProducerRecord<>(full.name, "x".repeat(600_000)));
+    }
+    producer.flush();
+    full.seek(0, 0);
+    full.reader.limit(0, 0);
+    full.readUntil(() -> full.reader.backlog().events() > 0);
+    LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+
     broker.kill();
     intact.readUntil(() -> intact.monitor.latest() instanceof Unreachable);
+    full.readUntil(full.reader::isCutOff);
     assertThat(intact.reader.failure()).isEmpty();
     for (TestTopic topic : List.of(shorter, regrown)) {
       try (FileChannel segment = FileChannel.open(segmentOf(topic), StandardOpenOption.WRITE)) {
@@ -337,6 +352,7 @@ class KafkaRulesTest {
     }
     broker.restart();
 
+    full.readUntil(() -> full.reader.obstacle().isEmpty());
     intact.write(0, 3);
     intact.readTo(0, 3);
     assertThat(intact.numbers()).containsExactly(1, 2, 3);

@@ -180,9 +180,12 @@ final class Brokers implements AutoCloseable {
       LockSupport.parkNanos(MEMORY_PAUSE_NANOS);
     }
     lacksMemory = false;
-    client.poll(Math.ceilDiv(Math.max(0, nanos), 1_000_000), Time.SYSTEM.milliseconds());
-    selector.completedReceives().forEach(receive -> buffers.takeBack(receive.payload()));
-    selector.clearCompletedReceives();
+    try {
+      client.poll(Math.ceilDiv(Math.max(0, nanos), 1_000_000), Time.SYSTEM.milliseconds());
+    } finally {
+      selector.completedReceives().forEach(receive -> buffers.takeBack(receive.payload()));
+      selector.clearCompletedReceives();
+    }
     awaited.entrySet().removeIf(entry -> isOver(entry.getKey(), entry.getValue()));
   }
 

@@ -267,7 +267,7 @@ final class Fetcher {
     boolean caughtUp = true;
     synchronized (partitions) {
       if (!partitions.mayFetch() || !makeRoom(room)) {
-        partitions.awaitRoom();
+        led.forEach(partitions::leaveOut);
         return;
       }
       // Those that are behind share the room, so one hot partition gets all of it.
@@ -296,7 +296,7 @@ final class Fetcher {
                   Optional.ofNullable(layout.leaderEpochs().get(partition.index)),
                   lastEpoch));
         } else {
-          partitions.awaitRoom();
+          partitions.leaveOut(partition);
         }
       }
     }

@@ -79,8 +79,12 @@ final class Partitions {
     return !seeking && failure == null;
   }
 
-  /** Has the fetcher woken when there may be room again. */
-  synchronized void awaitRoom() {
+  /**
+   * Notes that a partition's leader is ready, but that there is no room to fetch it. The fetcher is
+   * woken when there may be.
+   */
+  synchronized void leaveOut(PartitionBuffer partition) {
+    partition.trouble = null;
     fetcherWaits = true;
   }
 

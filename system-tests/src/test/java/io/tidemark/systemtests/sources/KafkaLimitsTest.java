@@ -4,15 +4,18 @@ import static io.tidemark.systemtests.sources.KafkaCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.systemtests.recovery.Rows;
 import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
 import io.tidemark.testkit.TcpProxy;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.acl.AccessControlEntry;
@@ -25,7 +28,9 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,6 +45,12 @@ class KafkaLimitsTest {
   @TempDir static Path dir;
   private static KafkaCluster site;
   private static TcpProxy slowLink;
+  private static volatile boolean ended;
+
+  /** Whether the test keeps the broker busy with a topic that no view reads yet. */
+  private static volatile boolean filling;
+
+  private static FutureTask<Double> bystander;
 
   @BeforeAll
   static void start() throws Exception {
@@ -64,10 +75,45 @@ class KafkaLimitsTest {
             LocalCluster.start(
                 dir.resolve("cluster"),
                 new LocalCluster.Options(3, 0, System.getProperty("memory", "1g"), 16, "", "")));
+    site.kafka.createTopic("bystander", 1);
+    total("bystander", site.kafka.address());
+    site.await(
+        "SELECT staleness < interval '1 second' FROM tidemark.relations WHERE name = 'bystander_total'",
+        "t");
   }
 
+  /** Follows a view that has nothing to do with the test's topic. */
+  @BeforeEach
+  void watchBystander() {
+    bystander = new FutureTask<>(KafkaLimitsTest::worstStaleness);
+    ended = false;
+    Thread.ofPlatform().daemon().start(bystander);
+  }
+
+  private static double worstStaleness() throws Exception {
+    double worst = 0;
+    try (Connection sql = site.cluster.connect(1)) {
+      while (!ended) {
+        send(site.producer, "bystander", 0, event(""), 1);
+        String seconds =
+            Rows.of(
+                    sql,
+                    "SELECT extract(epoch FROM staleness) FROM tidemark.relations WHERE name = 'bystander_total'")
+                .getFirst();
+        worst = filling ? worst : Math.max(worst, Double.parseDouble(seconds));
+        Thread.sleep(100);
+      }
+    }
+    return worst;
+  }
+
+  /** The bound is for a stall, and leaves room for a busy machine. */
   @AfterEach
-  void noNodeHasDied() {
+  void noNodeHasDiedAndNoOtherViewHasStalled(TestInfo test) throws Exception {
+    ended = true;
+    System.out.printf(
+        "%s: the bystander trailed by %.2f s%n", test.getDisplayName(), bystander.get());
+    assertThat(bystander.get()).isLessThan(20);
     assertThat(site.cluster.status()).isEqualTo(site.cluster.members());
   }
 
@@ -92,6 +138,7 @@ class KafkaLimitsTest {
 
   @Test
   void aThousandPartitionsAreRead() throws Exception {
+    filling = true;
     site.kafka.createTopic("wide", 1000);
     String event = event("x".repeat(1000));
     try (var producer =
@@ -192,6 +239,7 @@ class KafkaLimitsTest {
   /** Creates a view over the whole topic, and returns its count of events and of characters. */
   private static String total(String name, String brokers) throws Exception {
     site.createSource(name, COLUMNS, brokers, "");
+    filling = false;
     site.run(
         "CREATE MATERIALIZED VIEW %s_total AS SELECT sum(n) AS n, sum(length(pad)) AS size FROM %s"
             .formatted(name, name));
