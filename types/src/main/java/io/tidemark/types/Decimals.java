@@ -1,5 +1,6 @@
 package io.tidemark.types;
 
+import java.util.Objects;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.stream.LongStream;
@@ -11,6 +12,9 @@ public final class Decimals {
 
   public static final int MAX_INTEGER_DIGITS = 131_072;
   public static final int MAX_SCALE = 16_383;
+
+  /** The most digits, written out, of a number that an event has or that a view computes with. */
+  public static final int MAX_CHEAP_DIGITS = 2000;
 
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10)
@@ -63,11 +67,55 @@ public final class Decimals {
         return;
       }
     }
-    BigDecimal rounded = vector.get(row).setScale(scale, RoundingMode.HALF_UP);
-    if (rounded.precision() > type.precision()) {
-      throw new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow");
+    vector.set(row, rounded(type, vector.get(row)));
+  }
+
+  /** Does the same for one value. It looks at the magnitude first, since scaling 9e131000 is slow. */
+  public static BigDecimal rounded(SqlType type, BigDecimal value) {
+    if (type.precision() == SqlType.ANY) {
+      return value;
     }
-    vector.set(row, rounded);
+    int scale = Math.max(type.scale(), 0);
+    long wholeDigits = (long) value.precision() - value.scale();
+    if (value.signum() == 0 || wholeDigits < -scale) {
+      return BigDecimal.valueOf(0, scale);
+    }
+    if (wholeDigits <= type.precision() - scale) {
+      BigDecimal rounded = value.setScale(scale, RoundingMode.HALF_UP);
+      if (rounded.precision() <= type.precision()) {
+        return rounded;
+      }
+    }
+    throw new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow");
+  }
+
+  /**
+   * Fails if a text is about to become a numeric without a declared precision, or an array of them,
+   * that has more than {@link #MAX_CHEAP_DIGITS}. Eight bytes can stand for 131,000.
+   */
+  public static void checkCheap(SqlType type, byte[] text, int from, int length) {
+    if (!Objects.requireNonNullElse(type.element(), type).equals(SqlType.NUMERIC)) {
+      return;
+    }
+    long digits = 0;
+    long exponent = -1;
+    for (int at = from; at < from + length; at++) {
+      int digit = text[at] - '0';
+      if (digit >= 0 && digit <= 9) {
+        digits += exponent < 0 ? 1 : 0;
+        exponent = exponent < 0 ? exponent : exponent * 10 + digit;
+      } else if (text[at] == 'e' || text[at] == 'E') {
+        exponent = 0;
+      } else if (text[at] == ',') {
+        digits = 0;
+        exponent = -1;
+      }
+      if (digits + Math.max(exponent, 0) > MAX_CHEAP_DIGITS) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "a number in an event or a view has at most %d digits".formatted(MAX_CHEAP_DIGITS));
+      }
+    }
   }
 
   /** Returns the value if PostgreSQL's numeric can hold it. */

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.json;
 
+import io.tidemark.types.Decimals;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tidemark.types.LongVector;
@@ -34,7 +35,8 @@ public record ValueParser(@Nullable TimeUnit timestampUnit) {
 
   /** Appends one value, or throws a {@link SqlException} and appends nothing. */
   void parse(SqlType type, byte[] text, int from, int length, Vector into) {
-    SqlType.Kind kind = type.kind();
+    Decimals.checkCheap(type, text, from, length);
+SqlType.Kind kind = type.kind();
     boolean timestamp = kind == SqlType.Kind.TIMESTAMP || kind == SqlType.Kind.TIMESTAMPTZ;
     BigDecimal count = timestamp || kind == SqlType.Kind.DATE ? number(text, from, length) : null;
     if (count != null && timestamp && timestampUnit != null) {

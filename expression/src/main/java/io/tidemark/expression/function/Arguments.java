@@ -1,5 +1,6 @@
 package io.tidemark.expression.function;
 
+import java.util.stream.IntStream;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
@@ -21,26 +22,28 @@ final class Arguments {
   }
 
   private final Vector[] vectors;
+private final RowLimits limits;
   private int row;
 
-  private Arguments(Vector[] vectors) {
+  private Arguments(Vector[] vectors, RowLimits limits) {
+this.limits = limits;
     this.vectors = vectors;
   }
 
-  static Kernel kernel(Formula formula) {
-    return (vectors, rows, count, result) -> {
-      Arguments arguments = new Arguments(vectors);
+  static Kernel.Limited kernel(Formula formula) {
+    return (vectors, rows, count, result, limits) -> {
+      Arguments arguments = new Arguments(vectors, limits);
       for (int i = 0; i < count; i++) {
         arguments.row = rows[i];
-        store(formula.apply(arguments), result, rows[i]);
+        arguments.store(formula.apply(arguments), result);
       }
     };
   }
 
   /** Returns a kernel that does not box its results. */
-  static Kernel longKernel(ToLongFunction<Arguments> formula) {
-    return (vectors, rows, count, result) -> {
-      Arguments arguments = new Arguments(vectors);
+  static Kernel.Limited longKernel(ToLongFunction<Arguments> formula) {
+    return (vectors, rows, count, result, limits) -> {
+      Arguments arguments = new Arguments(vectors, limits);
       long[] values = ((LongVector) result).values;
       for (int i = 0; i < count; i++) {
         arguments.row = rows[i];
@@ -54,9 +57,9 @@ final class Arguments {
     int write(Arguments arguments, BytesVector out);
   }
 
-  static Kernel textKernel(TextFormula formula) {
-    return (vectors, rows, count, result) -> {
-      Arguments arguments = new Arguments(vectors);
+  static Kernel.Limited textKernel(TextFormula formula) {
+    return (vectors, rows, count, result, limits) -> {
+      Arguments arguments = new Arguments(vectors, limits);
       BytesVector out = (BytesVector) result;
       for (int i = 0; i < count; i++) {
         arguments.row = rows[i];
@@ -65,17 +68,37 @@ final class Arguments {
     };
   }
 
-  private static void store(@Nullable Object value, Vector result, int row) {
+  private void store(@Nullable Object value, Vector result) {
     switch (value) {
       case null -> result.setNull(row);
       case Boolean truth -> ((LongVector) result).values[row] = truth ? 1 : 0;
       case Double real -> ((DoubleVector) result).values[row] = real;
-      case BigDecimal exact -> ((DecimalVector) result).set(row, Decimals.checked(exact));
+      case BigDecimal exact -> ((DecimalVector) result).set(row, limits.checked(Decimals.checked(exact)));
       case Number integer -> ((LongVector) result).values[row] = integer.longValue();
-      case String text -> store(text.getBytes(StandardCharsets.UTF_8), result, row);
+      case String text -> store(text.getBytes(StandardCharsets.UTF_8), result);
       case byte[] bytes -> ((BytesVector) result).set(row, bytes, 0, bytes.length);
       default -> ((ObjectVector) result).values[row] = value;
     }
+  }
+
+  RowLimits limits() {
+    return limits;
+  }
+
+  /** Fails unless the row may make a string of this length. */
+  void checkLength(long length) {
+    long inputBytes = 0;
+    for (Vector vector : vectors) {
+      inputBytes += bytesOf(vector, row);
+    }
+    limits.checkLength(length, inputBytes);
+  }
+
+  private static long bytesOf(Vector vector, int row) {
+    if (vector instanceof ObjectVector objects && objects.values[row] instanceof Vector array) {
+      return IntStream.range(0, array.size).mapToLong(i -> array.isNull(i) ? 0 : bytesOf(array, i)).sum();
+    }
+    return vector instanceof BytesVector strings ? strings.lengths[row] : Long.BYTES;
   }
 
   int count() {
@@ -103,7 +126,7 @@ final class Arguments {
   }
 
   BigDecimal decimal(int index) {
-    return ((DecimalVector) vectors[index]).get(row);
+    return limits.checked(((DecimalVector) vectors[index]).get(row));
   }
 
   String text(int index) {

@@ -53,7 +53,7 @@ final class ArrayFunctions {
         registry,
         "array_to_string",
         List.of(TEXT),
-        (types, element) -> Overload.byRow(types, TEXT, a -> join(element, a.array(0), a.text(1))));
+        (types, element) -> Overload.byRow(types, TEXT, a -> join(element, a)));
   }
 
   /** Adds a function of any array and further parameters, given all parameters and the element. */
@@ -129,7 +129,10 @@ final class ArrayFunctions {
         });
   }
 
-  private static String join(SqlType element, Vector array, String separator) {
+  private static String join(SqlType element, Arguments row) {
+Vector array = row.array(0);
+String separator = row.text(1);
+row.checkLength((long) separator.length() * array.size);
     return IntStream.range(0, array.size)
         .mapToObj(i -> TextFormat.format(element, array, i))
         .filter(Objects::nonNull)

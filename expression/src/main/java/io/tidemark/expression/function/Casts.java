@@ -84,17 +84,19 @@ public final class Casts {
     return Category.of(type.kind()) == Category.STRING || type.kind() == Kind.UNKNOWN;
   }
 
-  private static Kernel throughText(SqlType from, SqlType to, Zone zone) {
+  private static Kernel.Limited throughText(SqlType from, SqlType to, Zone zone) {
     BytesVector text = new BytesVector();
     Vector value = Vector.of(to);
-    return (arguments, rows, count, result) -> {
-      for (int i = 0; i < count; i++) {
-        text.clear();
+    return (arguments, rows, count, result, limits) -> {
+ for (int i = 0; i < count; i++) { text.clear();
         value.clear();
         if (from.kind() == Kind.BOOLEAN) {
           text.add(((LongVector) arguments[0]).values[rows[i]] != 0 ? "true" : "false");
         } else {
           TextFormat.format(from, arguments[0], rows[i], zone, text);
+        }
+        if (limits == RowLimits.VIEW) {
+          Decimals.checkCheap(to, text.data, text.starts[0], text.lengths[0]);
         }
         TextFormat.parse(to, text.data, text.starts[0], text.lengths[0], zone, value);
         result.setFrom(rows[i], value, 0);
@@ -164,7 +166,7 @@ public final class Casts {
       target.reset(source.size);
       IntStream.range(0, source.size).filter(source::isNull).forEach(target::setNull);
       int[] present = IntStream.range(0, source.size).filter(i -> !source.isNull(i)).toArray();
-      element.apply(new Vector[] {source}, present, present.length, target);
+      element.apply(new Vector[] {source}, present, present.length, target, a.limits());
       return target;
     });
   }

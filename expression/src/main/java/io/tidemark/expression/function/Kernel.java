@@ -10,4 +10,20 @@ public interface Kernel {
    * @throws SqlException if any row fails. It may then be called again for the same rows.
    */
   void apply(Vector[] arguments, int[] rows, int count, Vector result);
+
+  /** Does the same within limits, which only a kernel whose rows can cost much has to heed. */
+  default void apply(Vector[] arguments, int[] rows, int count, Vector result, RowLimits limits) {
+    apply(arguments, rows, count, result);
+  }
+
+  /** A kernel whose rows can cost much more than their size. */
+  interface Limited extends Kernel {
+    @Override
+    void apply(Vector[] arguments, int[] rows, int count, Vector result, RowLimits limits);
+
+    @Override
+    default void apply(Vector[] arguments, int[] rows, int count, Vector result) {
+      apply(arguments, rows, count, result, RowLimits.QUERY);
+    }
+  }
 }

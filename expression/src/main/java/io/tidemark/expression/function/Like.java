@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** LIKE and ILIKE, matched on UTF-8 bytes in time at most the text's length times the pattern's. */
-final class Like implements Kernel {
+/** LIKE and ILIKE, matched on UTF-8 bytes within a row's limit of steps. */
+final class Like implements Kernel.Limited {
   private static final int ANY_ONE = -1;
   private static final int ANY_RUN = -2;
   private static final int DANGLING_ESCAPE = -3;
@@ -47,7 +47,7 @@ final class Like implements Kernel {
   }
 
   @Override
-  public void apply(Vector[] arguments, int[] rows, int count, Vector result) {
+  public void apply(Vector[] arguments, int[] rows, int count, Vector result, RowLimits limits) {
     BytesVector texts = (BytesVector) arguments[0];
     for (int i = 0; i < count; i++) {
       int row = rows[i];
@@ -60,7 +60,7 @@ final class Like implements Kernel {
         Arrays.stream(arguments).skip(1).forEach(argument -> source.addFrom(argument, row));
       }
       boolean matches =
-          matches(texts.data, texts.starts[row], texts.starts[row] + texts.lengths[row]);
+          matches(texts.data, texts.starts[row], texts.starts[row] + texts.lengths[row], limits.steps((long) texts.lengths[row] + tokens.length));
       ((LongVector) result).values[row] = matches != negated ? 1 : 0;
     }
   }
@@ -95,7 +95,7 @@ final class Like implements Kernel {
   }
 
   /** On a mismatch only the latest run needs to take one more character. */
-  private boolean matches(byte[] text, int from, int to) {
+  private boolean matches(byte[] text, int from, int to, long steps) {
     int at = from;
     int token = 0;
     int afterRun = -1;
@@ -114,6 +114,10 @@ final class Like implements Kernel {
       } else if (afterRun < 0) {
         return false;
       } else {
+        steps -= at - runEnd;
+        if (steps < 0) {
+          throw RowLimits.tooManySteps();
+        }
         runEnd = nextCandidate(text, Utf8.advance(text, runEnd, to, 1), to, afterRun);
         at = runEnd;
         token = afterRun;

@@ -21,7 +21,9 @@ final class MathFunctions {
   private static final List<SqlType> TWO_FLOATS = List.of(DOUBLE, DOUBLE);
   private static final List<SqlType> ONE_NUMERIC = List.of(NUMERIC);
 
-  private MathFunctions() {}
+  private static final int EXACT_DIGITS_PER_DIGIT = 20;
+
+private MathFunctions() {}
 
   static void register(Registry registry) {
     addRounding(registry, "round", Math::rint, RoundingMode.HALF_UP);
@@ -34,12 +36,12 @@ final class MathFunctions {
         "round",
         List.of(NUMERIC, INTEGER),
         NUMERIC,
-        a -> round(a.decimal(0), a.integer(1), RoundingMode.HALF_UP));
+        a -> round(a,  RoundingMode.HALF_UP));
     registry.add(
         "trunc",
         List.of(NUMERIC, INTEGER),
         NUMERIC,
-        a -> round(a.decimal(0), a.integer(1), RoundingMode.DOWN));
+        a -> round(a,  RoundingMode.DOWN));
     registry.add("scale", ONE_NUMERIC, INTEGER, a -> a.decimal(0).scale());
     registry.add("sign", ONE_NUMERIC, NUMERIC, a -> BigDecimal.valueOf(a.decimal(0).signum()));
     registry.add("sqrt", ONE_NUMERIC, NUMERIC, a -> squareRoot(a.decimal(0)));
@@ -61,7 +63,7 @@ final class MathFunctions {
     addFloat(registry, "log", x -> StrictMath.log10(logArgument(x)));
     registry.add("power", TWO_FLOATS, DOUBLE, a -> power(a.real(0), a.real(1)));
     registry.add(
-        "power", List.of(NUMERIC, NUMERIC), NUMERIC, a -> power(a.decimal(0), a.decimal(1)));
+        "power", List.of(NUMERIC, NUMERIC), NUMERIC, a -> power(a.decimal(0), a.decimal(1), a.limits()));
     // Falling back to double precision would give other digits than PostgreSQL's.
     List.of("exp", "ln", "log").forEach(name -> refuse(registry, name, ONE_NUMERIC));
     registry.alias("log10", "log");
@@ -116,9 +118,13 @@ final class MathFunctions {
         name, Overload.refused(name + " of a numeric (cast it to double precision)", parameters));
   }
 
-  private static BigDecimal round(BigDecimal value, long digits, RoundingMode mode) {
-    return value.setScale(
-        Math.clamp(digits, -Decimals.MAX_INTEGER_DIGITS - 1, Decimals.MAX_SCALE), mode);
+  private static BigDecimal round(Arguments row, RoundingMode mode) {
+    BigDecimal value = row.decimal(0);
+    // Any place further to the left gives zero too.
+    int leftmost = -Math.max(value.precision() - value.scale(), 0) - 1;
+    int scale = Math.clamp(row.integer(1), leftmost, Decimals.MAX_SCALE);
+    row.limits().checkDigits(scale);
+    return value.setScale(scale, mode);
   }
 
   private static BigDecimal squareRoot(BigDecimal value) {
@@ -157,7 +163,7 @@ final class MathFunctions {
     return FloatArithmetic.checked(StrictMath.pow(base, exponent), infinite, infinite || base == 0);
   }
 
-  private static BigDecimal power(BigDecimal base, BigDecimal exponent) {
+  private static BigDecimal power(BigDecimal base, BigDecimal exponent, RowLimits limits) {
     checkPower(base.signum(), exponent.doubleValue());
     if (exponent.stripTrailingZeros().scale() > 0
         || Math.abs(exponent.doubleValue()) * (base.precision() + base.scale())
@@ -165,6 +171,8 @@ final class MathFunctions {
       throw SqlException.unsupported(
           "a fractional or huge power of a numeric (cast it to double precision)");
     }
+    // Most of the exact power's digits are rounded away, so it may have more than a result.
+    limits.checkDigits(exponent.abs().longValue() * (base.precision() + base.scale()) / EXACT_DIGITS_PER_DIGIT);
     int scale =
         Math.clamp(
             base.scale(),

@@ -36,7 +36,7 @@ final class NumericArithmetic {
         two,
         NUMERIC,
         (arguments, rows, count, result) -> add(arguments, -1, rows, count, result));
-    registry.add("*", Overload.of(two, NUMERIC, NumericArithmetic::multiply));
+    registry.add("*", Overload.of(two, NUMERIC, (Kernel.Limited) NumericArithmetic::multiply));
     registry.add("-", Overload.of(one, NUMERIC, NumericArithmetic::negate));
     registry.add("/", two, NUMERIC, a -> divide(a.decimal(0), divisor(a.decimal(1))));
     registry.add("%", two, NUMERIC, a -> remainder(a.decimal(0), a.decimal(1)));
@@ -67,7 +67,7 @@ final class NumericArithmetic {
     }
   }
 
-  private static void multiply(Vector[] arguments, int[] rows, int count, Vector result) {
+  private static void multiply(Vector[] arguments, int[] rows, int count, Vector result, RowLimits limits) {
     DecimalVector products = (DecimalVector) result;
     DecimalVector a = (DecimalVector) arguments[0];
     DecimalVector b = (DecimalVector) arguments[1];
@@ -81,7 +81,7 @@ final class NumericArithmetic {
           && product != OVERFLOW) {
         products.set(row, product, scale);
       } else {
-        BigDecimal exact = a.get(row).multiply(b.get(row));
+        BigDecimal exact = limits.checked(a.get(row)).multiply(limits.checked(b.get(row)));
         products.set(
             row,
             Decimals.checked(

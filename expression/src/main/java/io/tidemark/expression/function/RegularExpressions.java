@@ -19,7 +19,54 @@ final class RegularExpressions {
   /** RE2 writes out each counted repetition, so nested ones would take all memory. */
   private static final Pattern NESTED_COUNTS = Pattern.compile("(?s)\\}.*\\)\\{|\\}\\{");
 
+  /** A counted repetition, and the end of a group if that is what it repeats. */
+  private static final Pattern COUNT = Pattern.compile("(\\)?)\\{(?:\\d{0,4},)?(\\d{1,4}),?\\}");
+
+  private static final int MAX_INSTRUCTIONS = 50_000;
+
+  /** The steps that a row may take are multiplied by this, since most instructions are never reached. */
+  private static final int INSTRUCTIONS_PER_STEP = 16;
+
   private RegularExpressions() {}
+
+  /** A row's text, which fails the row once a pattern has read too much of it. */
+  private static final class MeteredText implements CharSequence {
+    private final String text;
+    private long readsLeft;
+
+    MeteredText(Arguments row, Pattern pattern) {
+      text = row.text(0);
+      readsLeft = row.limits().steps(text.length()) * INSTRUCTIONS_PER_STEP / pattern.programSize();
+    }
+
+    /** Returns the text itself, which is quicker to search, if reading it so often is within the limit. */
+    CharSequence readAtMost(long times) {
+      return times * text.length() <= readsLeft ? text : this;
+    }
+
+    @Override
+    public char charAt(int index) {
+      if (--readsLeft < 0) {
+        throw RowLimits.tooManySteps();
+      }
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.subSequence(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
 
   static void register(Registry registry) {
     for (String operator : List.of("~", "!~", "~*", "!~*")) {
@@ -58,7 +105,7 @@ final class RegularExpressions {
       if (!source.equals(last.pattern())) {
         last = compile(source, flags);
       }
-      return last.matcher(arguments.text(0)).find() != negated;
+      return last.matcher(new MeteredText(arguments, last).readAtMost(1)).find() != negated;
     }
   }
 
@@ -85,19 +132,27 @@ final class RegularExpressions {
         }
         last = compile(source, flags);
       }
-      String text = arguments.text(0);
-      Matcher match = last.matcher(text);
+      MeteredText metered = new MeteredText(arguments, last);
+      String text = metered.toString();
+      // Each search may read on to the text's end.
+      Matcher match = last.matcher(metered.readAtMost(options.contains("g") ? text.length() : 1));
+      String template = arguments.text(2);
       StringBuilder result = new StringBuilder();
       int copied = 0;
+long steps = arguments.limits().steps((long) text.length() + template.length());
       for (boolean more = true; more && match.find(); more = options.contains("g")) {
-        expand(arguments.text(2), match, result.append(text, copied, match.start()));
+        steps -= template.length();
+        if (steps < 0) {
+          throw RowLimits.tooManySteps();
+        }
+expand(template, match, result.append(text, copied, match.start()), arguments);
         copied = match.end();
-        TextFunctions.checkLength(result.length());
+        arguments.checkLength(result.length());
       }
       return result.append(text, copied, text.length()).toString();
     }
 
-    private void expand(String template, Matcher match, StringBuilder result) {
+    private void expand(String template, Matcher match, StringBuilder result, Arguments row) {
       for (int at = 0; at < template.length(); ) {
         char next =
             template.charAt(at) == '\\' && at + 1 < template.length()
@@ -111,14 +166,24 @@ final class RegularExpressions {
           result.append(template.charAt(at));
         } else if (group <= match.groupCount() && match.start(group) >= 0) {
           result.append(match.group(group));
+row.checkLength(result.length());
         }
         at += group >= 0 || next == '\\' ? 2 : 1;
       }
     }
   }
 
+  /** Estimates how many instructions a pattern's counted repetitions become. */
+  private static long writtenOut(String source) {
+    long instructions = 0;
+    for (Matcher count = COUNT.matcher(source); count.find(); ) {
+      instructions += Long.parseLong(count.group(2)) * (count.group(1).isEmpty() ? 1 : count.start());
+    }
+    return instructions;
+  }
+
   private static Pattern compile(String source, int flags) {
-    if (source.length() > MAX_PATTERN_LENGTH || NESTED_COUNTS.matcher(source).find()) {
+    if (source.length() > MAX_PATTERN_LENGTH || NESTED_COUNTS.matcher(source).find() || writtenOut(source) > MAX_INSTRUCTIONS) {
       throw new SqlException(
           SqlState.INVALID_REGULAR_EXPRESSION, "regular expression is too complex");
     }

@@ -11,7 +11,8 @@ import java.util.Arrays;
 record Slice(byte[] data, int from, int to) {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final int LONG_NEEDLE_BYTES = 256;
+private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = LOW_BITS << 7;
 
   int length() {
@@ -56,11 +57,37 @@ record Slice(byte[] data, int from, int to) {
     if (needle.length() == 0) {
       return start;
     }
+    if (needle.length() > LONG_NEEDLE_BYTES) {
+      return findLong(needle, start);
+    }
     int at = find(needle.data[needle.from], start);
     while (at < to && !has(needle, at)) {
       at = find(needle.data[needle.from], at + 1);
     }
     return at < to ? at : -1;
+  }
+
+  /** Searches as Knuth, Morris and Pratt do, since trying each place could take the product of the lengths. */
+  private int findLong(Slice needle, int start) {
+    int[] borders = new int[needle.length()];
+    for (int i = 1; i < borders.length; i++) {
+      borders[i] = needle.extend(borders[i - 1], needle.data[needle.from + i], borders);
+    }
+    for (int at = start, matched = 0; at < to; at++) {
+      matched = needle.extend(matched, data[at], borders);
+      if (matched == borders.length) {
+        return at + 1 - matched;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns how many of these bytes match after one more byte of a text. */
+  private int extend(int matched, byte next, int[] borders) {
+    while (matched > 0 && data[from + matched] != next) {
+      matched = borders[matched - 1];
+    }
+    return data[from + matched] == next ? matched + 1 : 0;
   }
 
   /** Returns where a byte first occurs from a position on, or the end. */

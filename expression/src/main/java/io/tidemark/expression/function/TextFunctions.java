@@ -1,5 +1,8 @@
 package io.tidemark.expression.function;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PrimitiveIterator;
 import static io.tidemark.types.SqlType.BIGINT;
 import static io.tidemark.types.SqlType.BYTEA;
 import static io.tidemark.types.SqlType.INTEGER;
@@ -18,8 +21,7 @@ import java.util.function.IntUnaryOperator;
 final class TextFunctions {
   private static final List<SqlType> ONE = List.of(TEXT);
 
-  /** Lower than PostgreSQL's gigabyte, since a whole batch of results is in memory at once. */
-  private static final int MAX_LENGTH = 1 << 24;
+  
 
   private TextFunctions() {}
 
@@ -35,7 +37,7 @@ final class TextFunctions {
     registry.add("chr", List.of(INTEGER), TEXT, a -> character(a.integer(0)));
     registry.add("to_hex", List.of(INTEGER), TEXT, a -> Integer.toHexString((int) a.integer(0)));
     registry.add("to_hex", List.of(BIGINT), TEXT, a -> Long.toHexString(a.integer(0)));
-    registry.add("repeat", List.of(TEXT, INTEGER), TEXT, a -> repeat(a.text(0), a.integer(1)));
+    registry.add("repeat", List.of(TEXT, INTEGER), TEXT, a -> repeat(a.text(0), a.integer(1), a));
     registry.add(
         "translate",
         List.of(TEXT, TEXT, TEXT),
@@ -43,7 +45,7 @@ final class TextFunctions {
         a -> translate(a.text(0), a.text(1), a.text(2)));
     for (String name : List.of("lpad", "rpad")) {
       Arguments.Formula pad =
-          a -> pad(a.text(0), a.integer(1), a.count() > 2 ? a.text(2) : " ", name.equals("lpad"));
+          a -> pad(a.text(0), a.integer(1), a.count() > 2 ? a.text(2) : " ", name.equals("lpad"), a);
       registry.add(name, List.of(TEXT, INTEGER), TEXT, pad);
       registry.add(name, List.of(TEXT, INTEGER, TEXT), TEXT, pad);
     }
@@ -95,38 +97,30 @@ final class TextFunctions {
     }
   }
 
-  static void checkLength(long characters) {
-    if (characters > MAX_LENGTH) {
-      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "requested length too large");
-    }
-  }
+  
 
-  private static String repeat(String text, long times) {
-    checkLength(text.length() * times);
+  private static String repeat(String text, long times, Arguments row) {
+row.checkLength(text.length() * times);
     return text.repeat((int) Math.max(times, 0));
   }
 
   private static String translate(String text, String from, String to) {
-    int[] replacements = to.codePoints().toArray();
-    return map(
-        text,
-        c -> {
-          int at = from.indexOf(c);
-          int place = at < 0 ? 0 : from.codePointCount(0, at) + 1;
-          return place == 0 ? c : place <= replacements.length ? replacements[place - 1] : -1;
-        });
+    PrimitiveIterator.OfInt replacements = to.codePoints().iterator();
+    Map<Integer, Integer> changes = new HashMap<>();
+    from.codePoints().forEach(c -> changes.putIfAbsent(c, replacements.hasNext() ? replacements.nextInt() : -1));
+    return map(text, c -> changes.getOrDefault(c, c));
   }
 
   private static String leading(String text, long characters) {
     return text.substring(0, text.offsetByCodePoints(0, Math.clamp(characters, 0, length(text))));
   }
 
-  private static String pad(String text, long width, String fill, boolean before) {
+  private static String pad(String text, long width, String fill, boolean before, Arguments row) {
     long missing = width - length(text);
     if (missing <= 0 || fill.isEmpty()) {
       return leading(text, width);
     }
-    String padding = leading(repeat(fill, Math.ceilDiv(missing, length(fill))), missing);
+    String padding = leading(repeat(fill, Math.ceilDiv(missing, length(fill)), row), missing);
     return before ? padding + text : text + padding;
   }
 }

@@ -42,7 +42,7 @@ final class TextSlices {
         "replace",
         List.of(TEXT, TEXT, TEXT),
         TEXT,
-        Arguments.textKernel((a, out) -> replace(a.slice(0), a.slice(1), a.slice(2), out)));
+        Arguments.textKernel((a, out) -> replace(a, out)));
     registerCuts(registry);
   }
 
@@ -81,7 +81,10 @@ final class TextSlices {
       boolean leading = !name.equals("rtrim");
       boolean trailing = !name.equals("ltrim");
       addCut(registry, name, ONE, a -> trim(a.slice(0), SPACE, leading, trailing));
-      addCut(registry, name, TWO, a -> trim(a.slice(0), a.slice(1), leading, trailing));
+      addCut(registry, name, TWO, a -> {
+        a.limits().checkSearches(a.slice(0).length(), a.slice(1).length());
+        return trim(a.slice(0), a.slice(1), leading, trailing);
+      });
     }
   }
 
@@ -115,12 +118,18 @@ final class TextSlices {
     return at < 0 ? 0 : text.between(text.from(), at).characters() + 1;
   }
 
-  private static int replace(Slice text, Slice old, Slice replacement, BytesVector out) {
+  private static int replace(Arguments row, BytesVector out) {
+Slice text = row.slice(0);
+Slice old = row.slice(1);
+Slice replacement = row.slice(2);
     int length = 0;
     int at = text.from();
     for (int found = old.length() == 0 ? -1 : text.find(old, at);
         found >= 0;
         found = text.find(old, at)) {
+      if (replacement.length() > old.length()) {
+        row.checkLength((long) length + found - at + replacement.length());
+      }
       length = replacement.appendTo(out, text.between(at, found).appendTo(out, length));
       at = found + old.length();
     }

@@ -26,7 +26,7 @@ final class CatchStep extends Step {
   void run(Program program, int[] rows, int count) {
     if (binding != program.binding) {
       attempt.bind(program.parameters);
-      attempt.boundsStrings = program.boundsStrings;
+      attempt.limits = program.limits;
       binding = program.binding;
     }
     Vector value = attempt.run(program.input, rows, count)[0];

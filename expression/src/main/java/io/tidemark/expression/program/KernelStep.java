@@ -1,5 +1,6 @@
 package io.tidemark.expression.program;
 
+import io.tidemark.expression.function.RowLimits;
 import io.tidemark.expression.function.Kernel;
 import io.tidemark.expression.function.Overload;
 import io.tidemark.types.BytesVector;
@@ -29,7 +30,8 @@ final class KernelStep extends Step {
   @Override
   void run(Program program, int[] rows, int count) {
     result.reset(program.input.size());
-    if (program.boundsStrings && result instanceof BytesVector strings) {
+    // Whether a row fails in a view must not depend on its batch.
+if (program.limits == RowLimits.QUERY && result instanceof BytesVector strings) {
       strings.maxBytes = MAX_STRICT_BYTES;
     }
     for (int i = 0; i < operands.length; i++) {
@@ -41,7 +43,7 @@ final class KernelStep extends Step {
       }
     }
     try {
-      kernel.apply(arguments, rows, count, result);
+      kernel.apply(arguments, rows, count, result, program.limits);
     } catch (SqlException error) {
       program.rethrowIfStrict(error);
       applySingly(program, rows, count);
@@ -67,7 +69,7 @@ final class KernelStep extends Step {
     for (int i = 0; i < count; i++) {
       one[0] = rows[i];
       try {
-        kernel.apply(arguments, one, 1, result);
+        kernel.apply(arguments, one, 1, result, program.limits);
       } catch (SqlException error) {
         result.setNull(rows[i]);
         program.failures().add(rows[i], error);

@@ -1,5 +1,6 @@
 package io.tidemark.expression.program;
 
+import io.tidemark.expression.function.RowLimits;
 import io.tidemark.expression.RowFailures;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
@@ -17,8 +18,8 @@ public final class Program {
   private final Vector[] results;
   private int[] allRows = {0};
 
-  /** Strings are bounded in a query. Whether a row fails in a view must not depend on its batch. */
-  boolean boundsStrings;
+  /** Those of the query or view that it is part of. */
+  RowLimits limits;
 
   Batch input = new Batch(new Vector[0], 0);
   Vector[] parameters = new Vector[0];
@@ -33,7 +34,7 @@ public final class Program {
   /** Without {@code hoistsConstants}, the program runs on one row only and is itself a constant. */
   Program(List<Expr> expressions, boolean tolerant, boolean hoistsConstants) {
     this.tolerant = tolerant;
-    boundsStrings = !tolerant;
+    limits = tolerant ? RowLimits.VIEW : RowLimits.QUERY;
     Compiler compiler = new Compiler(block, hoistsConstants);
     outputs = expressions.stream().map(compiler::compile).toArray(Step[]::new);
     results = new Vector[outputs.length];

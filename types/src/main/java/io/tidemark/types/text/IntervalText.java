@@ -37,7 +37,10 @@ final class IntervalText {
           TimeField.MINUTE,
           TimeField.SECOND);
 
-  private final String text;
+  /** Reading a number takes the square of its length. PostgreSQL stops earlier. */
+private static final int MAX_LENGTH = 1000;
+
+private final String text;
   private final Set<TimeField> seen = EnumSet.noneOf(TimeField.class);
   private long months;
   private long days;
@@ -57,6 +60,9 @@ final class IntervalText {
   }
 
   private Interval read() {
+    if (text.length() > MAX_LENGTH) {
+      throw invalid();
+    }
     String rest = text.trim().toLowerCase(Locale.ROOT).replaceFirst("^@", "");
     int sign = rest.endsWith(" ago") ? -1 : 1;
     Matcher iso = ISO.matcher(rest);

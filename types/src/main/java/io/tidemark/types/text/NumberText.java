@@ -65,7 +65,7 @@ final class NumberText {
 
   static void parseNumeric(SqlType type, byte[] utf8, int from, int to, DecimalVector into) {
     if (!addCompact(utf8, from, to, into)) {
-      into.add(parseNumeric(TextFormat.string(utf8, from, to)));
+      into.add(Decimals.rounded(type, parseNumeric(TextFormat.string(utf8, from, to))));
     }
     // The row counts only once it has passed, so that a failure appends nothing.
     into.size--;

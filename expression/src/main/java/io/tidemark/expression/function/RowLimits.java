@@ -1,0 +1,74 @@
+package io.tidemark.expression.function;
+
+import io.tidemark.types.SqlException;
+import java.math.BigDecimal;
+import io.tidemark.types.Decimals;
+import io.tidemark.types.SqlState;
+
+/**
+ * What one function may spend on one row. A limit depends on nothing but the row's own arguments,
+ * so a row that a view takes back fails exactly as it did when it came. Each grows with the size of
+ * those arguments, which their source or table has paid for already.
+ */
+public enum RowLimits {
+  /** Whoever sent a query waits for it, and can cancel it. */
+  QUERY(16 << 20, 1 << 26, Decimals.MAX_INTEGER_DIGITS + Decimals.MAX_SCALE),
+  /** All other views wait for a view's rows, and an epoch can have a million of them. */
+  VIEW(8 << 10, 1 << 16, Decimals.MAX_CHEAP_DIGITS);
+
+  private static final int RESULT_BYTES_PER_INPUT_BYTE = 8;
+  private static final int STEPS_PER_INPUT_BYTE = 64;
+
+  private final long freeBytes;
+  private final long freeSteps;
+  private final int maxDigits;
+
+  RowLimits(long freeBytes, long freeSteps, int maxDigits) {
+    this.freeBytes = freeBytes;
+    this.freeSteps = freeSteps;
+    this.maxDigits = maxDigits;
+  }
+
+  /** Fails unless a string of this length may be made from arguments of so many bytes. */
+  void checkLength(long length, long inputBytes) {
+    if (length > freeBytes && (length > QUERY.freeBytes || length > freeBytes + RESULT_BYTES_PER_INPUT_BYTE * inputBytes)) {
+      throw exceeded("requested length too large");
+    }
+  }
+
+  /** Returns how many comparisons of two bytes a search in arguments of so many bytes may take. */
+  long steps(long inputBytes) {
+    return freeSteps + STEPS_PER_INPUT_BYTE * inputBytes;
+  }
+
+  /** Fails if a search through all of one string for each character of another takes too long. */
+  void checkSearches(long textBytes, long searchedBytes) {
+    if (textBytes * searchedBytes / Long.BYTES > steps(textBytes + searchedBytes)) {
+      throw tooManySteps();
+    }
+  }
+
+  void checkDigits(long digits) {
+    if (digits > maxDigits) {
+      throw this == QUERY
+          ? Decimals.overflow()
+          : exceeded("a view computes with numbers of at most %d digits".formatted(maxDigits));
+    }
+  }
+
+  /** Returns a number, unless it has too many digits to compute with. */
+  BigDecimal checked(BigDecimal value) {
+    // Counting the digits of a huge number takes long too. Each takes more than three bits.
+    checkDigits(value.unscaledValue().bitLength() / 4);
+    checkDigits(Math.max((long) value.precision() - value.scale(), 0) + Math.max(value.scale(), 0));
+    return value;
+  }
+
+  static SqlException tooManySteps() {
+    return exceeded("the text and the pattern take too long to match");
+  }
+
+  private static SqlException exceeded(String message) {
+    return new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, message);
+  }
+}
