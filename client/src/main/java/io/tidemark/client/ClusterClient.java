@@ -43,7 +43,7 @@ public final class ClusterClient implements Cluster {
   private static final Duration TICK = Duration.ofMillis(10);
   private static final Duration HEARTBEAT = Duration.ofMillis(100);
   private static final long IN_USE_NANOS = Duration.ofSeconds(4).toNanos();
-  private static final long MAX_WRITE_BYTES_IN_FLIGHT = 256 << 20;
+  private static final long MAX_WRITE_BYTES_IN_FLIGHT = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
 
   /** Workers take about this long to enter a new generation. */
   private static final Duration RECOVERY = Duration.ofMillis(100);
@@ -250,7 +250,7 @@ public final class ClusterClient implements Cluster {
               .whenCompleteAsync(
                   (_, failure) -> {
                     if (failure == null) {
-                      writes.submit(id -> sendWrite(id, request), OUTCOME_UNKNOWN, result);
+                      writes.submit(new WriteSender(platform.network(), feed, request), OUTCOME_UNKNOWN, result);
                     } else {
                       result.completeExceptionally(failure);
                     }
@@ -339,11 +339,6 @@ public final class ClusterClient implements Cluster {
     if (added.stream().anyMatch(Relation.View.class::isInstance)) {
       DataflowPlan.of(snapshot.catalog().adding(added, List.of()), snapshot.shardCount()).check();
     }
-  }
-
-  private void sendWrite(RequestId id, byte[] request) {
-    NodeId leader = feed.placement().shards().get(Dataflow.SINGLETON_SHARD).leader();
-    platform.network().send(leader, Channel.REQUEST, new ShardRequest.Write(id, request));
   }
 
   private void receive(NodeId coordinator, ToGateway message) {

@@ -21,5 +21,14 @@ public sealed interface ShardRequest {
       implements ShardRequest {}
 
   /** A transaction's writes, for the leader of the shard that holds users' tables. */
-  record Write(RequestId id, byte[] request) implements ShardRequest {}
+  record Write(RequestId id, byte[] request) implements ShardRequest {
+    /** Asks for the outcome of a write that was sent before, and makes it fail if it has none. */
+    public static Write withdrawal(RequestId id) {
+      return new Write(id, new byte[0]);
+    }
+
+    public boolean isWithdrawal() {
+      return request.length == 0;
+    }
+  }
 }

@@ -29,7 +29,7 @@ public final class Requests implements ShardRequests {
 
   @Override
   public byte[] write(
-      byte[] request, Catalog catalog, ShardWriter shard, BiConsumer<RelationId, Batch> changes) {
-    return ShardWrites.write(request, catalog, shard, changes);
+      byte[] request, Catalog catalog, ShardWriter shard, WriteAdmission admission, BiConsumer<RelationId, Batch> changes) {
+    return ShardWrites.write(request, catalog, shard, admission, changes);
   }
 }

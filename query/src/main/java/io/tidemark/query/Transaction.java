@@ -1,5 +1,6 @@
 package io.tidemark.query;
 
+import io.tidemark.query.write.ShardWrites;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -40,7 +41,7 @@ public interface Transaction {
 
   /**
    * Builds the request for a statement that is a transaction of its own. An UPDATE or DELETE will
-   * run on the latest state and cannot conflict. {@link #rowCount} gives the statement's count.
+   * run on the latest state and cannot conflict, unless it {@link #needsScan}. {@link #rowCount} gives the statement's count.
    */
   static CompletableFuture<byte[]> autocommit(
       Statement.Write write,
@@ -49,6 +50,20 @@ public interface Transaction {
       Executor executor,
       LongConsumer memory) {
     return PendingWrites.requestFor(write, catalog, context, executor, memory);
+  }
+
+  /** Returns whether a result says that an UPDATE or DELETE was too long for an epoch, and has not run. */
+  static boolean needsScan(byte[] result) {
+    return rowCount(result) == ShardWrites.NEEDS_SCAN;
+  }
+
+  /**
+   * Finds the rows of such a statement as a query would, and builds a request with only those. That
+   * fails with 40001 if one of them has been deleted by the time it runs.
+   */
+  static CompletableFuture<byte[]> scan(
+      Statement.Write write, Catalog catalog, QueryContext context, Executor executor, LongConsumer memory) {
+    return ShardWrites.scannedRequest(write, catalog, context, executor, memory);
   }
 
   /** Returns how many rows a request changed, given its result. */

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.gateway.session.Waiter;
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyReader;
@@ -21,7 +22,10 @@ import java.util.function.Supplier;
 
 /** Runs INSERT, UPDATE, DELETE and COPY FROM. */
 final class Writes {
-  private Writes() {}
+  /** A long statement starts again so often if others delete its rows before it commits. */
+private static final int MAX_SCANS = 8;
+
+private Writes() {}
 
   static Execution start(
       Session session,
@@ -43,7 +47,7 @@ final class Writes {
           startOn(
               background,
               () -> Transaction.autocommit(write, catalog, context, background, memory)),
-          request -> send(session, write, request));
+          request -> send(session, write, parameters, request, 0));
     }
     transaction.keep(snapshot);
     Transaction writes = transaction.writes();
@@ -79,13 +83,41 @@ final class Writes {
     }
   }
 
-  private static Execution send(Session session, Statement.Write write, byte[] request) {
+  private static Execution send(Session session, Statement.Write write, Vector[] parameters, byte[] request, int scans) {
+    CompletableFuture<byte[]> outcome = session.changes().write(request);
     return Pending.after(
-        session.changes().write(request),
-        result -> {
+        outcome.handle((_, _) -> true),
+        _ -> {
+          try {
+            byte[] result = Waiter.result(outcome);
+            if (!Transaction.needsScan(result)) {
+              session.changes().settle();
+              return done(write, Transaction.rowCount(result));
+            }
+          } catch (SqlException e) {
+            if (e.state() != SqlState.SERIALIZATION_FAILURE || scans == 0 || scans == MAX_SCANS) {
+              throw e;
+            }
+          }
           session.changes().settle();
-          return done(write, Transaction.rowCount(result));
+          return Pending.afterCancellable(
+              session.services().cluster().confirmed(session.services().background()),
+              latest -> Pending.afterCancellable(
+                  scan(session, write, parameters, latest),
+                  scanned -> send(session, write, parameters, scanned, scans + 1)));
         });
+  }
+
+  /** Finds a long statement's rows outside any epoch, so that no view waits for it. */
+  private static CompletableFuture<byte[]> scan(Session session, Statement.Write write, Vector[] parameters, Snapshot latest) {
+    Executor background = session.services().background();
+    LongConsumer memory = session.transaction().memory();
+    QueryContext context = Reads.context(latest, parameters);
+    Snapshot.Hold hold = latest.hold();
+    CompletableFuture<byte[]> request =
+        startOn(background, () -> Transaction.scan(write, latest.catalog(), context, background, memory));
+    var _ = request.whenComplete((_, _) -> hold.close());
+    return request;
   }
 
   private static Execution done(Statement.Write write, long count) {

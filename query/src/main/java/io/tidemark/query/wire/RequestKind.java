@@ -14,6 +14,7 @@ public enum RequestKind {
   READ_CHANGED(16),
   CHANGE_ROWS(4),
   RUN_STATEMENT(5),
+  APPLY_SCANNED(32),
   BACKUP_PAGE(6);
 
   private static final List<RequestKind> ALL = List.of(values());

@@ -85,26 +85,40 @@ final class Constraints {
 
   /** Checks that rows which a transaction saw at its epoch are still stored, just as they were. */
   void checkUnchanged(RowLog seen, ShardReader stored) {
-    // Storing the rows gives their keys, and the count of each in a table that can repeat rows.
-    HeapShard expected = new HeapShard();
-    RowWriter writer = layout.newWriter();
-    seen.batches().forEach(rows -> writer.write(rows, expected));
-    BitSet all = Shape.whole(table.types()).needed();
-    RowDecoder before = layout.newDecoder(all);
-    RowDecoder now = layout.newDecoder(all);
-    BytesVector keys = new BytesVector();
-    BytesVector values = new BytesVector();
-    byte[] after = null;
-    while (expected.scan(layout.table(), KeyRange.ALL, after, RowSource.BATCH_ROWS, keys, values)
-        > 0) {
-      if (!covers(now.decode(keys, get(stored, keys)), before.decode(keys, values))) {
-        throw new SqlException(
-            SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
+    // A table without a key can repeat rows, and must still have as many copies of each.
+    KeyTable numbers = new KeyTable();
+    int[] copies = new int[Math.toIntExact(seen.rowCount())];
+    seen.batches().forEach(rows -> {
+      int[] keyNumbers = new int[rows.size()];
+      numbers.intern(layout.keysOf(rows), keyNumbers);
+      Batch current = currentVersions(rows, stored);
+      if (!areEqual(rows, current)
+          || IntStream.range(0, rows.size()).anyMatch(row -> ++copies[keyNumbers[row]] > current.weight(row))) {
+        throw conflict();
       }
-      after = keys.bytes(keys.size - 1);
-      keys.clear();
-      values.clear();
+    });
+  }
+
+  /** Returns what is now stored under the keys of some rows, and fails if any of them is gone. */
+  Batch currentVersions(Batch rows, ShardReader stored) {
+    BytesVector keys = layout.keysOf(rows);
+    Batch current = layout.newDecoder(Shape.whole(table.types()).needed()).decode(keys, get(stored, keys));
+    if (current.size() != rows.size()) {
+      throw conflict();
     }
+    return current;
+  }
+
+  /** Compares rows without their weights. */
+  boolean areEqual(Batch some, Batch others) {
+    RowCodec codec = RowCodec.of(table.types());
+    return Arrays.equals(
+        codec.encodeBatch(new Batch(some.columns(), some.size())),
+        codec.encodeBatch(new Batch(others.columns(), others.size())));
+  }
+
+  private static SqlException conflict() {
+    return new SqlException(SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
   }
 
   SqlException duplicateKey(Batch rows, int row) {
@@ -119,15 +133,6 @@ final class Constraints {
                     .collect(Collectors.joining(", ")),
                 TextFormat.formatRow(
                     keyCodec.types(), key.stream().map(rows::column).toArray(Vector[]::new), row)));
-  }
-
-  private boolean covers(Batch actual, Batch expected) {
-    RowCodec codec = RowCodec.of(table.types());
-    return Arrays.equals(
-            codec.encodeBatch(new Batch(actual.columns(), actual.size())),
-            codec.encodeBatch(new Batch(expected.columns(), expected.size())))
-        && IntStream.range(0, actual.size())
-            .allMatch(row -> actual.weight(row) >= expected.weight(row));
   }
 
   private BytesVector get(ShardReader stored, BytesVector keys) {

@@ -1,5 +1,6 @@
 package io.tidemark.query.write;
 
+import java.util.function.Supplier;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
@@ -46,7 +47,11 @@ final class RowEdit {
     return Expressions.parameters(expressionsOf(write).stream());
   }
 
-  /** Returns the plan of the rows that match. */
+  Relation.Table table() {
+return table;
+}
+
+/** Returns the plan of the rows that match. */
   Rel matching() {
     return new Rel.Filter(Candidates.all(table), condition);
   }
@@ -72,6 +77,35 @@ final class RowEdit {
       Constraints.checkNotNull(table, updated);
       change.added().add(updated);
     }
+  }
+
+  /**
+   * Returns the change that a scan of an earlier epoch has found, with the statement run again on
+   * the rows that others have updated since. So no update is lost.
+   *
+   * @throws SqlException if a row is gone, since it may live on under another key
+   */
+  TableChange bringUpToDate(TableChange scanned, ShardReader shard) {
+    Constraints constraints = new Constraints(table);
+    if (table.primaryKey().isEmpty()) {
+      constraints.checkUnchanged(scanned.removed(), shard);
+      return scanned;
+    }
+    TableChange change = new TableChange(table, new WriteBudget());
+    List<Supplier<Batch>> removed = scanned.removed().deferred();
+    for (int batch = 0; batch < removed.size(); batch++) {
+      Batch seen = removed.get(batch).get();
+      Batch current = constraints.currentVersions(seen, shard);
+      if (!constraints.areEqual(seen, current)) {
+        apply(current, change);
+        continue;
+      }
+      change.removed().addBatch(scanned.removed(), batch, seen.size());
+      if (newRow != null) {
+        change.added().addBatch(scanned.added(), batch, seen.size());
+      }
+    }
+    return change;
   }
 
   /** Returns the condition, and then the new row's expressions. */

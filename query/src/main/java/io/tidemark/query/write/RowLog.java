@@ -38,6 +38,12 @@ final class RowLog {
     rowCount += other.rowCount;
   }
 
+  /** Adds one of the batches that were added to another log. */
+  void addBatch(RowLog other, int number, int rows) {
+    batches.add(other.batches.get(number));
+    rowCount += rows;
+  }
+
   /** Like {@link #addAll}, and empties the other log. */
   void takeFrom(RowLog other) {
     addAll(other);
@@ -47,6 +53,10 @@ final class RowLog {
 
   long rowCount() {
     return rowCount;
+  }
+
+  long byteCount() {
+    return batches.stream().mapToLong(batch -> batch.length).sum();
   }
 
   /** Returns the batches, each decoded only when it is reached. */

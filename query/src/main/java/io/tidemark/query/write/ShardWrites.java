@@ -1,5 +1,13 @@
 package io.tidemark.query.write;
 
+import io.tidemark.query.PreparedQuery;
+import io.tidemark.query.planning.PlannedQuery;
+import java.util.function.LongConsumer;
+import java.util.concurrent.Executor;
+import io.tidemark.query.QueryMemory;
+import java.util.concurrent.CompletableFuture;
+import io.tidemark.query.Transaction;
+import io.tidemark.query.WriteAdmission;
 import io.tidemark.dataflow.layout.RowWriter;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Catalog;
@@ -25,20 +33,22 @@ import java.util.function.BiConsumer;
 
 /** Runs requests that write. All that can fail is checked before anything is changed. */
 public final class ShardWrites {
-  private ShardWrites() {}
+  /** In place of a row count: the statement has too many rows to look at inside an epoch. */
+public static final long NEEDS_SCAN = -1;
+
+private ShardWrites() {}
 
   /** Works as {@link ShardRequests#write} does. */
   public static byte[] write(
-      byte[] request, Catalog catalog, ShardWriter shard, BiConsumer<RelationId, Batch> listener) {
-    WireReader in = new WireReader(request);
-    List<TableChange> changes =
-        switch (RequestKind.read(in)) {
-          case CHANGE_ROWS -> readChanges(in, catalog, shard);
-          case RUN_STATEMENT -> List.of(runStatement(in, catalog, shard));
-          case GET_KEYS, SCAN_PREFIXES, SCAN_PAGE, SWEEP, READ_RANGE, READ_CHANGED, BACKUP_PAGE ->
-              throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a read was sent as a write");
-        };
-    for (TableChange change : changes) {
+      byte[] request, Catalog catalog, ShardWriter shard, WriteAdmission admission, BiConsumer<RelationId, Batch> listener) {
+    List<TableChange> changes;
+    try {
+      changes = changesOf(new WireReader(request), catalog, shard, admission);
+    } catch (MeteredReader.TooLong _) {
+      return new WireWriter().writeLong(NEEDS_SCAN).toBytes();
+    }
+    admission.admit(demandOf(changes));
+        for (TableChange change : changes) {
       new Constraints(change.table())
           .checkUnique(change.removed().batches(), change.added().batches(), shard);
     }
@@ -53,6 +63,26 @@ public final class ShardWrites {
         .toBytes();
   }
 
+  private static List<TableChange> changesOf(WireReader in, Catalog catalog, ShardReader shard, WriteAdmission admission) {
+    return switch (RequestKind.read(in)) {
+          case CHANGE_ROWS -> readChanges(in, catalog, shard);
+          case RUN_STATEMENT -> List.of(runStatement(in, catalog, new MeteredReader(shard, admission)));
+case APPLY_SCANNED -> List.of(readEdit(in, catalog, shard).bringUpToDate(TableChange.readFrom(in, catalog), shard));
+          case GET_KEYS, SCAN_PREFIXES, SCAN_PAGE, SWEEP, READ_RANGE, READ_CHANGED, BACKUP_PAGE ->
+              throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a read was sent as a write");
+        };
+  }
+
+  private static WriteAdmission.Demand demandOf(List<TableChange> changes) {
+    long added = changes.stream().mapToLong(change -> change.added().byteCount()).sum();
+    long removed = changes.stream().mapToLong(change -> change.removed().byteCount()).sum();
+    return new WriteAdmission.Demand(
+        changes.stream().mapToLong(change -> change.added().rowCount() + change.removed().rowCount()).sum(),
+        added + removed,
+        added > removed,
+        listener -> changes.forEach(change -> change.forEachBatch(rows -> listener.accept(change.table().id(), rows))));
+  }
+
   private static void apply(
       TableChange change, ShardWriter shard, BiConsumer<RelationId, Batch> listener) {
     RowWriter writer = StoredLayout.of(change.table()).newWriter();
@@ -64,20 +94,46 @@ public final class ShardWrites {
 
   /** Returns the request that runs an UPDATE or DELETE on the latest state. */
   static byte[] statementRequest(Statement.Write write, QueryContext context) {
-    return RequestKind.RUN_STATEMENT
-        .begin()
+    return beginWith(RequestKind.RUN_STATEMENT, write, context).toBytes();
+  }
+
+  /** Works as {@link Transaction#scan} does. */
+  public static CompletableFuture<byte[]> scannedRequest(
+      Statement.Write write, Catalog catalog, QueryContext context, Executor executor, LongConsumer memory) {
+    return StatementRun.start(
+        executor,
+        run -> {
+          Relation.Table table = TableChange.tableIn(catalog, write.table());
+          RowEdit edit = new RowEdit(write, table, context);
+          TableChange change = new TableChange(table, new WriteBudget(memory));
+          PreparedQuery matching = new PlannedQuery(edit.matching(), catalog, QueryMemory.OF_PROCESS);
+          return run.drain(matching, context, rows -> edit.apply(rows, change))
+              .thenApply(_ -> {
+                WireWriter out = beginWith(RequestKind.APPLY_SCANNED, write, context);
+                change.writeTo(out);
+                return out.toBytes();
+              });
+        });
+  }
+
+  private static WireWriter beginWith(RequestKind kind, Statement.Write write, QueryContext context) {
+    return kind.begin()
         .writeBytes(Codec.encode(write))
-        .writeBytes(Bindings.encode(RowEdit.parametersOf(write), context))
-        .toBytes();
+        .writeBytes(Bindings.encode(RowEdit.parametersOf(write), context));
   }
 
   private static TableChange runStatement(WireReader in, Catalog catalog, ShardReader shard) {
+    RowEdit edit = readEdit(in, catalog, shard);
+    TableChange change = new TableChange(edit.table(), new WriteBudget());
+    edit.applyTo(shard, change);
+    return change;
+  }
+
+  private static RowEdit readEdit(WireReader in, Catalog catalog, ShardReader shard) {
     Statement.Write write = Codec.decode(in.readBytes(), Statement.Write.class);
     Bindings bindings = Bindings.decode(RowEdit.parametersOf(write), in.readBytes());
     Relation.Table table = TableChange.tableIn(catalog, write.table());
-    TableChange change = new TableChange(table, new WriteBudget());
-    new RowEdit(write, table, bindings.contextOn(new OneShard(shard))).applyTo(shard, change);
-    return change;
+    return new RowEdit(write, table, bindings.contextOn(new OneShard(shard)));
   }
 
   private static List<TableChange> readChanges(WireReader in, Catalog catalog, ShardReader shard) {

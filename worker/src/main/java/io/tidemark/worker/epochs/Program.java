@@ -1,5 +1,7 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.types.Batch;
+import io.tidemark.storage.ShardWriter;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.DataflowPlan;
 import io.tidemark.plan.Catalog;
@@ -18,6 +20,7 @@ final class Program {
   // A lane reads the next epoch's events between the stages of this one, so it needs one of each.
   private final @Nullable Dataflow[] forSources;
   private final @Nullable Dataflow[] forStages;
+private final @Nullable Dataflow[] forTrials = new Dataflow[1];
 
   Program(Catalog catalog, int shards, int lanes) {
     this.catalog = catalog;
@@ -40,6 +43,16 @@ final class Program {
 
   Dataflow forStages(int lane) {
     return instance(forStages, lane);
+  }
+
+  /**
+   * Returns how many bytes some changes of a table would make its views send, and sends nothing.
+   * Only the lane that runs users' writes calls it.
+   */
+  long measure(RelationId table, Batch changes, ShardWriter state, Dataflow.EpochContext epoch) {
+    Dataflow trial = instance(forTrials, 0);
+    trial.tableChanged(table, changes, state, epoch);
+    return trial.flush().parcels().stream().mapToLong(parcel -> parcel.rows().length).sum();
   }
 
   /** Returns what each view does with each shard under an epoch's plan. */

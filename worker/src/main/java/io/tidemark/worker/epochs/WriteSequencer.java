@@ -1,5 +1,6 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.types.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
@@ -40,7 +41,10 @@ final class WriteSequencer {
   /** Relation 0 is no relation of any catalog. The table maps a client to its {@link Receipts}. */
   private static final TableId RECEIPTS = new TableId(new RelationId(0), 0, false);
 
-  private static final long MAX_QUEUED_BYTES = 256 << 20;
+  private static final long MAX_QUEUED_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+/** Writes up to this size may queue further, so that a large one does not shut them out. */
+private static final int SMALL_WRITE_BYTES = 64 << 10;
 
   private final Network network;
   private final ShardRequests requests;
@@ -63,7 +67,8 @@ final class WriteSequencer {
   /** Queues a write. One that does not fit is dropped, and the gateway sends it again. */
   void offer(NodeId gateway, Write write) {
     Queued queued = new Queued(gateway, write);
-    if (queuedBytes < MAX_QUEUED_BYTES && unanswered.add(queued.key())) {
+    long room = MAX_QUEUED_BYTES * (write.request().length <= SMALL_WRITE_BYTES ? 4 : 1);
+ if (queuedBytes < room && unanswered.add(queued.key())) {
       queue.add(queued);
       queuedBytes += write.request().length;
     }
@@ -110,12 +115,16 @@ final class WriteSequencer {
     }
 
     /** Runs the writes, on the lane that has the shard. */
-    void run(Catalog catalog, ShardWriter shard, BiConsumer<RelationId, Batch> changes) {
+    void run(Catalog catalog, ShardWriter shard, WriteRoom room, BiConsumer<RelationId, Batch> changes) {
       for (Queued queued : writes) {
         RequestId id = queued.write.id();
         Receipts known = receipts.computeIfAbsent(id.client(), client -> load(shard, client));
         if (known.isNew(id)) {
-          receipts.put(id.client(), known.with(id, execute(queued.write, catalog, shard, changes)));
+          try {
+ receipts.put(id.client(), known.with(id, execute(queued.write, catalog, shard, room, changes)));
+ } catch (WriteRoom.Postponed _) {
+ // Without a receipt it gets no answer, and comes again.
+ }
         }
       }
       receipts.forEach(
@@ -123,9 +132,13 @@ final class WriteSequencer {
     }
 
     private Outcome execute(
-        Write write, Catalog catalog, ShardWriter shard, BiConsumer<RelationId, Batch> changes) {
+        Write write, Catalog catalog, ShardWriter shard, WriteRoom room, BiConsumer<RelationId, Batch> changes) {
+      if (write.isWithdrawal()) {
+        return new Outcome.Failed(
+            SqlState.CANNOT_CONNECT_NOW, "the node that was applying this large write has failed; the write had no effect");
+      }
       try {
-        return new Outcome.Done(requests.write(write.request(), catalog, shard, changes));
+        return new Outcome.Done(requests.write(write.request(), catalog, shard, room.forNextWrite(), changes));
       } catch (SqlException e) {
         return Outcome.Failed.of(e);
       }
