@@ -1,5 +1,8 @@
 package io.tidemark.client;
 
+import java.util.Set;
+import io.tidemark.plan.SessionOrder;
+import io.tidemark.plan.SessionRow;
 import io.tidemark.plan.Statement;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.SqlException;
@@ -96,6 +99,20 @@ public interface Cluster {
 
   /** Completes once later queries see the event. Cancel the future to stop waiting. */
   CompletableFuture<Void> waitForOffset(String source, int partition, long offset);
+
+  /** Makes this gateway's sessions known to operators on all gateways. */
+  default void serve(Sessions sessions) {}
+
+  /** Cancels or terminates sessions on any gateway, and completes with those that exist. */
+  default CompletableFuture<Set<Integer>> signal(SessionOrder order) {
+    return CompletableFuture.completedFuture(Set.of());
+  }
+
+  /** One gateway's sessions. */
+  interface Sessions {
+    /** Completes with those that the order names, or for a list with all. */
+    CompletableFuture<List<SessionRow>> carryOut(SessionOrder order);
+  }
 
   /** Gets the outcome of {@link #confirm}. */
   interface Confirmation {

@@ -1,5 +1,9 @@
 package io.tidemark.client;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import io.tidemark.plan.SessionOrder;
+import io.tidemark.plan.SessionRow;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -74,7 +78,8 @@ public final class ClusterClient implements Cluster {
   private final ReadBatches batches;
   private final Lease lease;
   private final Visibility visibility;
-  private final Requester commands;
+  private final SessionDirectory sessions;
+private final Requester commands;
   private final Requester writes;
   private final AtomicLong writeBytesInFlight = new AtomicLong();
   private final Map<Long, Snapshot> pinned = new ConcurrentHashMap<>();
@@ -106,7 +111,8 @@ public final class ClusterClient implements Cluster {
     batches = new ReadBatches(platform, feed, lease, gauge, reads);
 
     visibility = new Visibility(platform.clock(), loop, feed, confirmer);
-    commands = new Requester(platform, Duration.ofMillis(300));
+    sessions = new SessionDirectory(platform, loop, roster);
+commands = new Requester(platform, Duration.ofMillis(300));
     writes = new Requester(platform, Duration.ofSeconds(1));
   }
 
@@ -265,6 +271,21 @@ public final class ClusterClient implements Cluster {
     return visibility.await(snapshot -> snapshot.contains(source, partition, offset), null);
   }
 
+  @Override
+  public void serve(Sessions own) {
+    sessions.serve(own);
+  }
+
+  @Override
+  public CompletableFuture<Set<Integer>> signal(SessionOrder order) {
+    return sessions.ask(order)
+        .thenApply(found -> found.values().stream().flatMap(List::stream).map(SessionRow::pid).collect(Collectors.toSet()));
+  }
+
+  SessionDirectory sessions() {
+    return sessions;
+  }
+
   Clock clock() {
     return platform.clock();
   }
@@ -348,6 +369,8 @@ public final class ClusterClient implements Cluster {
         confirmer.spare(coordinator);
       }
       case ToGateway.Confirmed answer -> confirmer.receive(coordinator, answer);
+      case ToGateway.SessionsAsked asked -> loop.execute(() -> sessions.receive(coordinator, asked));
+      case ToGateway.SessionsFound found -> loop.execute(() -> sessions.receive(found));
       case ToGateway.Settled(RequestId id, Outcome outcome) ->
           loop.execute(() -> {
             CompletableFuture<byte[]> result = commands.settle(id, outcome);

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -197,6 +198,8 @@ public final class Coordinator {
         }
       }
       case GatewayStatus status -> renew(from, status);
+      case ToCoordinator.AskGateways question -> askGateways(from, question);
+      case ToCoordinator.TellGateway(NodeId asker, var answer) -> network.send(asker, Channel.GATEWAY, answer);
       case ToCoordinator.CoordinatorStatus status -> {
         reporter.accept(from, status);
         register().accept(from, status);
@@ -224,6 +227,15 @@ public final class Coordinator {
     if (leader != null) {
       leader.herald().heard(worker, status);
     }
+  }
+
+  private void askGateways(NodeId asker, ToCoordinator.AskGateways question) {
+    List<NodeId> all =
+        Stream.concat(Stream.of(asker), gateways.heard().stream().map(GatewayStatus::gateway)).distinct().toList();
+    ToGateway order = new ToGateway.SessionsAsked(asker, question.id(), question.order(), all);
+    all.stream()
+        .filter(gateway -> gateway.equals(asker) || !question.answered().contains(gateway))
+        .forEach(gateway -> network.send(gateway, Channel.GATEWAY, order));
   }
 
   private void renew(NodeId from, GatewayStatus status) {

@@ -120,7 +120,8 @@ public final class Gateway implements AutoCloseable {
               validation);
       states.put(loop, new LoopState(services, loop, epoll));
     }
-    listening =
+    cluster.serve(sessions);
+listening =
         new ServerBootstrap()
             .group(loops)
             .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)

@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.SessionOrder;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
@@ -166,6 +167,12 @@ public sealed interface ToCoordinator {
 
   /** Asks a resting cluster for the epoch after this one. */
   record WakeUp(long epoch) implements ToCoordinator {}
+
+  /** Has a coordinator pass an order on to the gateways that it hears, except those that have answered. */
+  record AskGateways(long id, SessionOrder order, List<NodeId> answered) implements ToCoordinator {}
+
+  /** A gateway's answer, for the coordinator to pass back. */
+  record TellGateway(NodeId asker, ToGateway.SessionsFound answer) implements ToCoordinator {}
 
   /** A command, which is sent again until its outcome arrives. */
   record Submit(RequestId id, Command command) implements ToCoordinator {}

@@ -12,12 +12,18 @@ public final class Capacity {
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicInteger runningScans = new AtomicInteger();
 
-  public Capacity(long memoryBytes, int scans) {
+  private final HeldEpochs heldEpochs = new HeldEpochs();
+
+public Capacity(long memoryBytes, int scans) {
     this.memoryBytes = memoryBytes;
     this.scans = scans;
   }
 
-  public Account newAccount() {
+  public HeldEpochs heldEpochs() {
+return heldEpochs;
+}
+
+public Account newAccount() {
     return new Account();
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.plan.SystemRelations;
 import io.tidemark.client.Cluster;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
@@ -26,6 +27,10 @@ final class Privileges {
                 new SqlException(
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
                     "role \"%s\" was dropped".formatted(name)));
+    if (!user.administrator() && plan.query() != null && plan.query().reads().contains(SystemRelations.SESSIONS.id())) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: only administrators may see other sessions");
+    }
     if (!user.administrator() && !isForEverybody(plan, name)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
@@ -56,7 +61,8 @@ final class Privileges {
       case ADD_NODES, DRAIN_NODES, REMOVE_NODES, REPLACE_NODE, SET_COORDINATORS -> false;
       // A backup has the hashes of passwords, and the secrets of sources.
       case BACKUP_ORIGIN, BACKUP_PAGE -> false;
-      case PIN_EPOCH, WAIT_FOR_OFFSET -> true;
+      case PG_CANCEL_BACKEND, PG_TERMINATE_BACKEND -> false;
+case PIN_EPOCH, WAIT_FOR_OFFSET, PG_BACKEND_PID -> true;
       case CURRENT_SETTING, SET_CONFIG, CURRENT_USER, VERSION -> true;
     };
   }

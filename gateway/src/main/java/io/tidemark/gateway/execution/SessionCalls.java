@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.plan.SessionOrder;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Cluster;
@@ -64,6 +65,9 @@ final class SessionCalls {
           false);
     }
     SessionCall call = calls.next();
+    if (call.column().isPresent()) {
+      return new Signalling(goOn(calls), cluster, verbOf(call), call.column().getAsInt());
+    }
     Function<@Nullable Object, Execution> withResult =
         result -> {
           parameters.add(vectorOf(call.resultType(), result));
@@ -83,6 +87,11 @@ final class SessionCalls {
       case CURRENT_SETTING -> withResult.apply(setting(Setting.named(text(arguments[0]))));
       case ADD_NODES, DRAIN_NODES, REMOVE_NODES, REPLACE_NODE, SET_COORDINATORS ->
           Pending.after(administer(call.kind(), arguments), withResult::apply);
+      case PG_BACKEND_PID -> withResult.apply(session.activity().pid());
+      case PG_CANCEL_BACKEND, PG_TERMINATE_BACKEND ->
+          Pending.after(
+              cluster.signal(new SessionOrder(verbOf(call), List.of((int) number(arguments[0])))),
+              found -> withResult.apply(!found.isEmpty()));
       case CURRENT_USER -> withResult.apply(session.user());
       case SET_CONFIG -> {
         String name = text(arguments[0]);
@@ -93,6 +102,10 @@ final class SessionCalls {
       }
       case VERSION -> withResult.apply("PostgreSQL " + setting(Setting.SERVER_VERSION));
     };
+  }
+
+  private static SessionOrder.Verb verbOf(SessionCall signal) {
+    return signal.kind() == SessionCall.Kind.PG_CANCEL_BACKEND ? SessionOrder.Verb.CANCEL : SessionOrder.Verb.TERMINATE;
   }
 
   private static Vector vectorOf(SqlType type, @Nullable Object result) {

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.planning;
 
+import java.util.stream.Stream;
+import java.util.OptionalInt;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -17,8 +19,9 @@ import java.util.Set;
  * session makes the call, and gives the query its result as a further parameter.
  *
  * @param arguments yields one row
+ * @param column is set for a call that is made for each row of the result instead. That column has the argument, which the session replaces by the call's result.
  */
-public record SessionCall(Kind kind, PreparedQuery arguments, SqlType resultType) {
+public record SessionCall(Kind kind, PreparedQuery arguments, SqlType resultType, OptionalInt column) {
   /** The functions, by their names in upper case. */
   public enum Kind {
     PIN_EPOCH,
@@ -33,8 +36,7 @@ public record SessionCall(Kind kind, PreparedQuery arguments, SqlType resultType
     BACKUP_PAGE,
     CURRENT_SETTING,
     SET_CONFIG,
-    CURRENT_USER,
-    VERSION
+    CURRENT_USER, VERSION, PG_BACKEND_PID, PG_CANCEL_BACKEND, PG_TERMINATE_BACKEND
   }
 
   /**
@@ -46,6 +48,7 @@ public record SessionCall(Kind kind, PreparedQuery arguments, SqlType resultType
     private final Catalog catalog;
     private final int firstParameter;
     private final List<SessionCall> found = new ArrayList<>();
+private final List<SessionCall> byRow = new ArrayList<>();
 
     Extractor(Catalog catalog, int firstParameter) {
       this.catalog = catalog;
@@ -53,7 +56,7 @@ public record SessionCall(Kind kind, PreparedQuery arguments, SqlType resultType
     }
 
     List<SessionCall> found() {
-      return List.copyOf(found);
+      return Stream.concat(found.stream(), byRow.stream()).toList();
     }
 
     Statement.Query extractFrom(Statement.Query query) {
@@ -66,12 +69,29 @@ public record SessionCall(Kind kind, PreparedQuery arguments, SqlType resultType
                 new Rel.Project(input, replaceAll(expressions));
             case Rel other -> other;
           };
-      return new Statement.Query(Rels.map(rest, id -> id, this::replaceReading), query.columns());
+      return new Statement.Query(replaceSignals(Rels.map(rest, id -> id, this::replaceReading)), query.columns());
+    }
+
+    /** Takes signals out of the select list, as in {@code SELECT pg_terminate_backend(pid) FROM …}. */
+    private Rel replaceSignals(Rel plan) {
+      if (!(plan instanceof Rel.Project(Rel input, var expressions))) {
+        return plan;
+      }
+      List<Expr> rest = new ArrayList<>(expressions);
+      for (int column = 0; column < rest.size(); column++) {
+        for (Kind kind : List.of(Kind.PG_CANCEL_BACKEND, Kind.PG_TERMINATE_BACKEND)) {
+          if (rest.get(column) instanceof Expr.Call(var function, var arguments, var type) && kind.name().equalsIgnoreCase(function)) {
+            rest.set(column, arguments.getFirst());
+            byRow.add(new SessionCall(kind, rowOf(List.of()), type, OptionalInt.of(column)));
+          }
+        }
+      }
+      return new Rel.Project(input, rest);
     }
 
     private Expr replaceReading(Expr expression) {
       return expression instanceof Expr.Call(var function, var arguments, var type)
-              && Set.of("current_setting", "current_user", "version").contains(function)
+              && Set.of("current_setting", "current_user", "version", "pg_backend_pid").contains(function)
               && arguments.stream().allMatch(Extractor::isConstant)
           ? replaceCall(function, arguments, type)
           : expression.mapChildren(this::replaceReading);
@@ -98,7 +118,7 @@ public record SessionCall(Kind kind, PreparedQuery arguments, SqlType resultType
     private Expr replaceCall(String function, List<Expr> arguments, SqlType type) {
       for (Kind kind : Kind.values()) {
         if (kind.name().equalsIgnoreCase(function)) {
-          found.add(new SessionCall(kind, rowOf(arguments), type));
+          found.add(new SessionCall(kind, rowOf(arguments), type, OptionalInt.empty()));
           return new Expr.Parameter(firstParameter + found.size() - 1, type);
         }
       }

@@ -24,6 +24,7 @@ public final class OpenTransaction implements AutoCloseable {
   private @Nullable WriteMemory memory;
   private @Nullable CompletableFuture<Snapshot> snapshot;
   private Snapshot.@Nullable Hold hold;
+private long heldEpoch;
   private @Nullable Transaction writes;
   private @Nullable PendingDdl ddl;
   private final List<String> savepoints = new ArrayList<>();
@@ -40,7 +41,9 @@ public final class OpenTransaction implements AutoCloseable {
   /** Makes this the epoch of all further statements, unless there is one already. */
   public void keep(Snapshot epoch) {
     if (snapshot == null) {
-      hold = epoch.hold();
+      capacity.heldEpochs().enter(epoch.epoch());
+heldEpoch = epoch.epoch();
+hold = epoch.hold();
       snapshot = CompletableFuture.completedFuture(epoch);
     }
   }
@@ -49,6 +52,7 @@ public final class OpenTransaction implements AutoCloseable {
   public void giveUpEpoch() {
     if (hold != null) {
       hold.close();
+capacity.heldEpochs().leave(heldEpoch);
       hold = null;
       snapshot =
           CompletableFuture.failedFuture(
@@ -58,7 +62,12 @@ public final class OpenTransaction implements AutoCloseable {
     }
   }
 
-  public boolean hasWritten() {
+  /** Returns the epoch that it keeps readable, if any. */
+public @Nullable Long heldEpoch() {
+return hold == null ? null : heldEpoch;
+}
+
+public boolean hasWritten() {
     return writes != null;
   }
 
@@ -126,6 +135,7 @@ public final class OpenTransaction implements AutoCloseable {
   public void close() {
     if (hold != null) {
       hold.close();
+capacity.heldEpochs().leave(heldEpoch);
     }
     if (memory != null) {
       memory.close();

@@ -40,6 +40,7 @@ public final class Session implements AutoCloseable {
   private final PreparedStatements statements;
   private final OpenTransaction transaction;
   private final Capacity.Account texts;
+private final Activity activity = new Activity();
   private Status status = Status.IMPLICIT;
   private int blocksEnded;
   private boolean admitted;
@@ -64,7 +65,11 @@ public final class Session implements AutoCloseable {
     return user;
   }
 
-  public Waiter waiter() {
+  public Activity activity() {
+return activity;
+}
+
+public Waiter waiter() {
     return waiter;
   }
 

@@ -23,7 +23,8 @@ public enum Setting {
   DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "repeatable read"),
   DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off"),
   EXTRA_FLOAT_DIGITS("extra_float_digits", "1"),
-  IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "0"),
+  /** An open transaction is a pin, and so must last ten minutes. */
+IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "12min"),
   IN_HOT_STANDBY("in_hot_standby", "off"),
   INTEGER_DATETIMES("integer_datetimes", "on"),
   INTERVAL_STYLE("IntervalStyle", "postgres"),
@@ -94,7 +95,7 @@ public enum Setting {
         yield value;
       }
       // No statement ever waits for a lock.
-      case MAX_STALENESS, STATEMENT_TIMEOUT, LOCK_TIMEOUT -> {
+      case MAX_STALENESS, STATEMENT_TIMEOUT, LOCK_TIMEOUT, IDLE_IN_TRANSACTION_SESSION_TIMEOUT -> {
         require(DURATION.matcher(value).matches(), value);
         yield value;
       }

@@ -13,7 +13,8 @@ public final class Settings {
   private final OptionalLong readEpoch;
   private final Duration maxStaleness;
   private final Duration statementTimeout;
-  private final Zone zone;
+  private final Duration idleInTransactionTimeout;
+private final Zone zone;
 
   private Settings(EnumMap<Setting, String> changed) {
     this.changed = changed;
@@ -21,7 +22,8 @@ public final class Settings {
     readEpoch = epoch.isEmpty() ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(epoch));
     maxStaleness = Setting.duration(get(Setting.MAX_STALENESS));
     statementTimeout = Setting.duration(get(Setting.STATEMENT_TIMEOUT));
-    zone = Zone.named(get(Setting.TIME_ZONE));
+    idleInTransactionTimeout = Setting.duration(get(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT));
+zone = Zone.named(get(Setting.TIME_ZONE));
   }
 
   public String get(Setting setting) {
@@ -56,4 +58,9 @@ public final class Settings {
   public Duration statementTimeout() {
     return statementTimeout;
   }
+
+/** Returns zero for no limit. */
+public Duration idleInTransactionTimeout() {
+return idleInTransactionTimeout;
+}
 }

@@ -1,5 +1,10 @@
 package io.tidemark.gateway.wire;
 
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import io.tidemark.plan.SessionOrder;
+import io.tidemark.plan.SessionRow;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -53,7 +58,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Future<?> startupTimeout;
   private @Nullable Conversation conversation;
   private @Nullable ShortPath shortPath;
-  private long cancelKey;
+  private @Nullable Session session;
+private @Nullable IdleWatch idleWatch;
+private long cancelKey;
   private boolean driving;
   private boolean driveAgain;
   private boolean closing;
@@ -121,6 +128,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     if (conversation != null) {
       sessions.remove(cancelKey);
       conversation.close();
+requireNonNull(idleWatch).close();
     }
     in.release();
     out.release();
@@ -153,6 +161,28 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       conversation.cancel(reason);
       drive();
     }
+  }
+
+  EventLoop loop() {
+    return channel.eventLoop();
+  }
+
+  /** Carries out an operator's order on the session's loop, and describes the session unless it has ended. */
+  Optional<SessionRow> carryOut(SessionOrder.Verb verb) {
+    if (closing || session == null || !(channel.remoteAddress() instanceof InetSocketAddress client)) {
+      return Optional.empty();
+    }
+    session.activity().ranShortQuery(requireNonNull(shortPath).askedNanos());
+    SessionRow row = session.activity().describe(session, client);
+    switch (verb) {
+      case LIST -> {}
+      case CANCEL -> interrupt("user request");
+      case TERMINATE -> {
+        leaveShortPath();
+        refuse(new SqlException(SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
+      }
+    }
+    return Optional.of(row);
   }
 
   void retire() {
@@ -204,6 +234,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
     if (conversation != null) {
       conversation.advance();
+requireNonNull(idleWatch).observe(conversation);
       if (conversation.isTerminated()) {
         close();
       } else if (retiring && conversation.isAtRest()) {
@@ -265,7 +296,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     login = null;
     chargeMemory();
     cancelKey = sessions.add(this);
-    Session session = new Session(services, waiter, request.user(), request.settings());
+    session = new Session(services, waiter, request.user(), request.settings());
+    session.activity().setPid(OpenSessions.pidOf(cancelKey));
+    idleWatch = new IdleWatch(session, channel.eventLoop(), this::refuse);
     conversation = new Conversation(new Client(session, in, out), channel.eventLoop());
     shortPath = new ShortPath(shared, this, channel, session);
     out.authenticated();

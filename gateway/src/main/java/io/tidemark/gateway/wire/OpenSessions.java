@@ -1,5 +1,14 @@
 package io.tidemark.gateway.wire;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.List;
+import java.util.stream.Stream;
+import io.netty.channel.EventLoop;
+import java.util.Set;
+import io.tidemark.client.Cluster;
+import io.tidemark.plan.SessionOrder;
+import io.tidemark.plan.SessionRow;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.security.SecureRandom;
@@ -8,12 +17,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A gateway's sessions, by the secret keys with which their clients can cancel statements. */
-public final class OpenSessions {
+public final class OpenSessions implements Cluster.Sessions {
   private static final int MAX_SESSIONS = 50_000;
 
   private final Map<Long, Connection> byKey = new ConcurrentHashMap<>();
-  private final AtomicInteger serial = new AtomicInteger();
   private final SecureRandom random = new SecureRandom();
+
+  /** Each gateway starts somewhere else, so that a process id names one session of the cluster. */
+  private final AtomicInteger serial = new AtomicInteger(random.nextInt());
 
   /** Returns the connection's key: what clients take for a process id, and then the secret. */
   long add(Connection connection) {
@@ -24,6 +35,28 @@ public final class OpenSessions {
     long key = id << Integer.SIZE | Integer.toUnsignedLong(random.nextInt());
     byKey.put(key, connection);
     return key;
+  }
+
+  static int pidOf(long key) {
+    return (int) (key >> Integer.SIZE);
+  }
+
+  @Override
+  public CompletableFuture<List<SessionRow>> carryOut(SessionOrder order) {
+    Set<Integer> pids = Set.copyOf(order.pids());
+    Map<EventLoop, List<Connection>> byLoop =
+        byKey.entrySet().stream()
+            .filter(session -> order.verb() == SessionOrder.Verb.LIST || pids.contains(pidOf(session.getKey())))
+            .map(Map.Entry::getValue)
+            .collect(Collectors.groupingBy(Connection::loop));
+    return byLoop.entrySet().stream()
+        .map(group ->
+            CompletableFuture.supplyAsync(
+                () -> group.getValue().stream().flatMap(session -> session.carryOut(order.verb()).stream()).toList(),
+                group.getKey()))
+        .reduce(
+            CompletableFuture.completedFuture(List.of()),
+            (some, more) -> some.thenCombine(more, (a, b) -> Stream.concat(a.stream(), b.stream()).toList()));
   }
 
   void remove(long key) {

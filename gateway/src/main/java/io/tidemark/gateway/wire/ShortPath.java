@@ -212,7 +212,12 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
     connection.drive();
   }
 
-  void timeOut() {
+  /** Returns when its latest request came, or 0. */
+long askedNanos() {
+return askedNanos;
+}
+
+void timeOut() {
     connection.interrupt("statement timeout");
   }
 

@@ -1,0 +1,19 @@
+package io.tidemark.plan;
+
+import java.util.List;
+
+/**
+ * What an operator asks of the sessions of all gateways.
+ *
+ * @param pids the sessions to cancel or terminate
+ */
+public record SessionOrder(Verb verb, List<Integer> pids) {
+  public static final SessionOrder LIST = new SessionOrder(Verb.LIST, List.of());
+
+  /** What to do with the sessions, besides describing them. */
+  public enum Verb {
+    LIST,
+    CANCEL,
+    TERMINATE
+  }
+}
