@@ -185,7 +185,8 @@ final class EpochSummary {
                         b.rows() > 0 ? b.example() : a.example(),
                         a.rows() + b.rows())));
     return byCause.values().stream()
-        .filter(error -> error.rows() != 0 && planned.catalog().find(error.view()).isPresent())
+        .filter(error -> !planned.catalog().suspended().containsKey(error.view()))
+.filter(error -> error.rows() != 0 && planned.catalog().find(error.view()).isPresent())
         .toList();
   }
 }

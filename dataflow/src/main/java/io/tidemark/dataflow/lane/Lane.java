@@ -48,7 +48,7 @@ public final class Lane implements Dataflow {
     this.shardCount = shardCount;
     wiring = new Wiring(schedule, shardCount, limits);
     audience = new Audience(wiring);
-    rejectionSweep = new RejectionSweep(catalog);
+    rejectionSweep = new RejectionSweep(catalog, shardCount, wiring.errors);
   }
 
   /** Makes each part that some views could need, which fails if it is not supported. */
@@ -93,23 +93,21 @@ public final class Lane implements Dataflow {
       Schedule.Task task = schedule.tasks().get(number);
       running = task;
       try {
-        visit(task, shard, state, epoch);
-      } catch (RuntimeException | StackOverflowError e) {
+        unfinished.set(number, visit(task, shard, state, epoch));
+} catch (RuntimeException | StackOverflowError e) {
         throw ViewFailure.blaming(task.view(), e);
       }
-      unfinished.set(number, hasBacklog(task, state));
+      
     }
     index.visited(stage, shard, epoch, unfinished);
     running = null;
     wiring.inbox.clear();
   }
 
-  /** Runs a task if it has work, and then has those looked at that it may have given some. */
-  private void visit(Schedule.Task task, int shard, ShardWriter state, EpochContext epoch) {
+  /** Runs a task if it has work, and then has those looked at that it may have given some. Returns whether it has work left. */
+private boolean visit(Schedule.Task task, int shard, ShardWriter state, EpochContext epoch) {
     wiring.drainDirectCombiner(task);
-    if (task.view().equals(SystemRelations.REJECTED_EVENTS.id())) {
-      rejectionSweep.run((Node.Appending) task.node(), state, hasRecords(task));
-    }
+    boolean sweeping = task.view().equals(SystemRelations.REJECTED_EVENTS.id()) && rejectionSweep.run((Node.Appending) task.node(), state, hasRecords(task));
     if ((task.node() instanceof Node.Grouping && unloadBlocks(task))
         || hasRecords(task)
         || task.node().runsWithoutInput(shard)
@@ -122,9 +120,10 @@ public final class Lane implements Dataflow {
     for (Route route : schedule.routesFrom(task)) {
       if (route.direct()) {
         due.set(route.task().number());
-      }
-    }
-  }
+}
+}
+return sweeping || hasBacklog(task, state);
+}
 
   private static boolean hasBacklog(Schedule.Task task, ShardWriter state) {
     return NodeRunners.hasBacklog(task.node(), state);

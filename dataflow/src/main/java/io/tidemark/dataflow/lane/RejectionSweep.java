@@ -1,67 +1,99 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.graph.Node;
-import io.tidemark.dataflow.layout.Chunks;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
 import io.tidemark.storage.KeyRange;
-import io.tidemark.storage.ShardWriter;
-import io.tidemark.storage.TableId;
-import io.tidemark.types.BytesVector;
-import java.util.List;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.plan.ViewError;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.HashMap;
+import io.tidemark.plan.SystemRelations;
 import java.util.stream.Collectors;
+import io.tidemark.types.codec.Varints;
+import java.util.Arrays;
+import io.tidemark.types.BytesVector;
+import io.tidemark.plan.Relation;
+import io.tidemark.dataflow.layout.Chunks;
+import java.util.List;
+import io.tidemark.storage.ShardWriter;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.tidemark.dataflow.graph.Node;
+import io.tidemark.plan.Catalog;
+import io.tidemark.dataflow.bytes.Counts;
 
 /**
- * Deletes the rejected events of dropped sources, in the first epoch that lacks the source. Rows
- * have only a source's name, so a shard with rows also stores the ids that the names stood for.
+ * Deletes the rejected events of dropped sources, a bounded part in each epoch, and has reads of them
+ * wait meanwhile. Rows have only a source's name, so a shard with rows also stores which sources it
+ * knows, each with the number of chunks that were there before it.
  */
 final class RejectionSweep {
+  /** What all shards together sweep in an epoch, which is up to half a million events. */
+  private static final int CHUNKS_PER_EPOCH = 16 << 10;
+
   private static final int PAGE_CHUNKS = 64;
 
+  private static final byte[] SOURCES = "sources".getBytes(UTF_8);
+
+  /** Has the key to go on after, while a sweep is under way. */
+  private static final byte[] PROGRESS = "sweep".getBytes(UTF_8);
+
+  /** Has the number of chunks that were ever added. {@link AppendingRunner} keeps it. */
+  private static final byte[] COUNT = new byte[1];
+
   private final List<Relation> sources;
-  private final String ids;
-  private final BytesVector idsKey = new BytesVector();
-  private final BytesVector keys = new BytesVector();
-  private final BytesVector values = new BytesVector();
+  private final int pagesPerEpoch;
+  private final ErrorLog errors;
 
-  RejectionSweep(Catalog catalog) {
+  RejectionSweep(Catalog catalog, int shardCount, ErrorLog errors) {
     sources = catalog.userRelations().stream().filter(Relation.Source.class::isInstance).toList();
-    ids = sources.stream().map(RejectionSweep::idOf).collect(Collectors.joining(","));
-    idsKey.add("sources");
+    pagesPerEpoch = Math.ceilDiv(CHUNKS_PER_EPOCH / PAGE_CHUNKS, shardCount);
+    this.errors = errors;
   }
 
-  /** Brings a shard's rejected events in line with the catalog, before any are added to them. */
-  void run(Node.Appending rejections, ShardWriter state, boolean adding) {
-    keys.clear();
-    values.clear();
-    state.get(rejections.counter(), idsKey, values);
-    String stored = values.isNull(0) ? null : values.text(0);
-    if (ids.equals(stored) || (stored == null && !adding && isEmpty(rejections.table(), state))) {
-      return;
+  /**
+   * Brings a shard's rejected events in line with the catalog, before any are added to them.
+   *
+   * @return whether it has to go on in the next epoch
+   */
+  boolean run(Node.Appending rejections, ShardWriter state, boolean adding) {
+    BytesVector stored = new BytesVector();
+    state.get(rejections.counter(), vectorOf(SOURCES, PROGRESS, COUNT), stored);
+    long chunks = Counts.read(stored, 2);
+    if (stored.isNull(0) && !adding && chunks == 0) {
+      return false;
     }
-    List<String> known = List.of((stored == null ? ids : stored).split(",", -1));
-    Set<String> kept =
-        sources.stream()
-            .filter(source -> known.contains(idOf(source)))
-            .map(Relation::name)
-            .collect(Collectors.toSet());
-    if (stored == null || kept.size() < known.size()) {
-      retain(kept, rejections, state);
+    Map<Integer, Long> before = stored.isNull(0) ? Map.of() : parse(stored.text(0));
+    Map<Integer, Long> known = new TreeMap<>();
+    // A shard that names no sources has rows from an earlier release, which may be any source's.
+    sources.forEach(source -> known.put(source.id().value(), before.getOrDefault(source.id().value(), stored.isNull(0) ? 0 : chunks)));
+    if (stored.isNull(0) || !known.equals(before)) {
+      state.put(rejections.counter(), vectorOf(SOURCES), vectorOf(format(known).getBytes(UTF_8)));
     }
-    values.clear();
-    values.add(ids);
-    state.put(rejections.counter(), idsKey, values);
+    boolean starts = stored.isNull(0) || !known.keySet().containsAll(before.keySet());
+    boolean wasUnderWay = !stored.isNull(1);
+    if (!starts && !wasUnderWay) {
+      return false;
+    }
+    byte[] reached = sweep(known, starts ? null : stored.bytes(1), rejections, state);
+    if (wasUnderWay || reached != null) {
+      BytesVector progress = new BytesVector();
+      if (reached == null) {
+        progress.addNull();
+      } else {
+        progress.add(reached);
+      }
+      state.put(rejections.counter(), vectorOf(PROGRESS), progress);
+      errors.addCondition(
+          ViewError.bursts(SystemRelations.REJECTED_EVENTS.id(), (reached == null ? 0 : 1) - (wasUnderWay ? 1 : 0)));
+    }
+    return reached != null;
   }
 
-  private boolean isEmpty(TableId table, ShardWriter state) {
-    values.clear();
-    return state.scan(table, KeyRange.ALL, null, 1, keys, values) == 0;
-  }
-
-  private static void retain(Set<String> names, Node.Appending rejections, ShardWriter state) {
+  /** Returns the key to go on after, or null at the end. */
+  private byte @Nullable [] sweep(Map<Integer, Long> known, byte @Nullable [] after, Node.Appending rejections, ShardWriter state) {
+    Map<String, Long> firstChunks = new HashMap<>();
+    sources.forEach(source -> firstChunks.put(source.name(), known.getOrDefault(source.id().value(), 0L) + 1));
     Chunks format = new Chunks(rejections.input().types(), rejections.input().key());
-    byte[] after = null;
+    int pages = 0;
     do {
       BytesVector keys = new BytesVector();
       BytesVector chunks = new BytesVector();
@@ -69,14 +101,33 @@ final class RejectionSweep {
       after = count == PAGE_CHUNKS ? keys.bytes(count - 1) : null;
       BytesVector changedKeys = new BytesVector();
       BytesVector changedChunks = new BytesVector();
-      format.retain(names, keys, chunks, changedKeys, changedChunks);
+      format.retain(
+          (chunk, name) -> Varints.read(keys.data, keys.starts[chunk]) >= firstChunks.getOrDefault(name, Long.MAX_VALUE),
+          keys, chunks, changedKeys, changedChunks);
       if (changedKeys.size > 0) {
         state.put(rejections.table(), changedKeys, changedChunks);
       }
-    } while (after != null);
+    } while (after != null && ++pages < pagesPerEpoch);
+    return after;
   }
 
-  private static String idOf(Relation source) {
-    return Integer.toString(source.id().value());
+  /** Reads ids, each perhaps with a colon and its number of earlier chunks. */
+  private static Map<Integer, Long> parse(String text) {
+    return Arrays.stream(text.split(",", -1))
+        .filter(entry -> !entry.isEmpty())
+        .map(entry -> entry.split(":", -1))
+        .collect(Collectors.toMap(entry -> Integer.valueOf(entry[0]), entry -> entry.length > 1 ? Long.parseLong(entry[1]) : 0));
+  }
+
+  private static String format(Map<Integer, Long> known) {
+    return known.entrySet().stream().map(entry -> entry.getKey() + ":" + entry.getValue()).collect(Collectors.joining(","));
+  }
+
+  private static BytesVector vectorOf(byte[]... values) {
+    BytesVector vector = new BytesVector();
+    for (byte[] value : values) {
+vector.add(value);
+    }
+    return vector;
   }
 }

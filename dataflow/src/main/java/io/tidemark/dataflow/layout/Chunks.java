@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.layout;
 
+import java.util.function.BiPredicate;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.exchange.Inbox;
 import io.tidemark.dataflow.exchange.Records;
@@ -57,11 +58,11 @@ public final class Chunks implements RowReader {
   }
 
   /**
-   * Removes the rows whose first column is not one of some texts. For each chunk that this changes
+   * Removes the rows that fail a test of their chunk's position and their first column, a text. For each chunk that this changes
    * it appends the key, and what is left of the chunk or NULL.
    */
   public void retain(
-      Set<String> firstColumn,
+      BiPredicate<Integer, String> kept,
       BytesVector keys,
       BytesVector chunks,
       BytesVector changedKeys,
@@ -75,7 +76,7 @@ public final class Chunks implements RowReader {
       int first = -1;
       boolean changed = false;
       for (int row = next.length - 1; row >= 0; row--) {
-        if (firstColumn.contains(texts.text(row))) {
+        if (kept.test(chunk, texts.text(row))) {
           next[row] = first;
           first = row;
         } else {
