@@ -80,7 +80,7 @@ private static final int VIEW_WEIGHT = 3;
     public void admit(Demand demand) {
       if (diskFull && demand.grows()) {
         throw new SqlException(
-            SqlState.DISK_FULL, "a worker's disk is full, so tables cannot grow; DELETE and DROP still work");
+            SqlState.INSUFFICIENT_RESOURCES, "a worker's disk is full, so tables cannot grow; DELETE and DROP still work");
       }
       if (demand.rows() <= FEW_ROWS && demand.bytes() <= FEW_BYTES) {
         return;

@@ -14,7 +14,7 @@ class WriteRoomTest {
   void aFullDiskRefusesOnlyWritesThatGrowTables() {
     WriteRoom room = new WriteRoom(true, () -> 0, (_, _) -> 0);
     assertThatThrownBy(() -> room.forNextWrite().admit(demand(10, true)))
-        .isInstanceOfSatisfying(SqlException.class, e -> assertThat(e.state()).isEqualTo(SqlState.DISK_FULL));
+        .isInstanceOfSatisfying(SqlException.class, e -> assertThat(e.state()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES));
     room.forNextWrite().admit(demand(MEGABYTE, false));
   }
 
