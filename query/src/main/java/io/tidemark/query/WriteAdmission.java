@@ -24,7 +24,7 @@ public interface WriteAdmission {
    *
    * @param rows how many it removes and adds
    * @param bytes the size of those
-   * @param grows whether the tables get larger
+   * @param grows whether a table gets more rows, or rows of twice the size
    * @param changes gives a listener each table's changed rows, and changes nothing
    */
   record Demand(long rows, long bytes, boolean grows, Consumer<BiConsumer<RelationId, Batch>> changes) {}

@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.Snapshot;
@@ -103,18 +104,19 @@ final class Referee {
         .isBetween(floor.increments, incrementsSent - incrementsRefused);
   }
 
-  void noteSent(long id, CompletableFuture<Long> write) {
+  /** An insert may also be refused for a reason that {@code excused} accepts. It must then have no effect. */
+  void noteSent(long id, CompletableFuture<Long> write, Predicate<Throwable> excused) {
     String note = Long.toString(id);
     sentNotes.add(note);
-    track(write, () -> confirmedNotes.add(note), () -> refusedNotes.add(note));
+    track(write, () -> confirmedNotes.add(note), () -> refusedNotes.add(note), excused);
   }
 
   void incrementSent(CompletableFuture<Long> write) {
     incrementsSent++;
-    track(write, () -> incrementsConfirmed++, () -> incrementsRefused++);
+    track(write, () -> incrementsConfirmed++, () -> incrementsRefused++, _ -> false);
   }
 
-  private void track(CompletableFuture<Long> write, Runnable confirmed, Runnable refused) {
+  private void track(CompletableFuture<Long> write, Runnable confirmed, Runnable refused, Predicate<Throwable> excused) {
     allowOnly(
         write.whenComplete((count, failure) -> {
           if (failure == null) {
@@ -123,8 +125,9 @@ final class Referee {
           } else if (cause(failure) instanceof SqlException e
               && e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
             refused.run();
-          }
-        }),
+}
+})
+.exceptionallyCompose(failure -> excused.test(failure) ? CompletableFuture.completedFuture(0L) : CompletableFuture.failedFuture(failure)),
         SqlState.CANNOT_CONNECT_NOW,
         SqlState.STATEMENT_COMPLETION_UNKNOWN);
   }

@@ -79,7 +79,8 @@ case APPLY_SCANNED -> List.of(readEdit(in, catalog, shard).bringUpToDate(TableCh
     return new WriteAdmission.Demand(
         changes.stream().mapToLong(change -> change.added().rowCount() + change.removed().rowCount()).sum(),
         added + removed,
-        added > removed,
+        // An UPDATE that makes a number a byte longer does not count.
+added > 2 * removed || changes.stream().anyMatch(change -> change.added().rowCount() > change.removed().rowCount()),
         listener -> changes.forEach(change -> change.forEachBatch(rows -> listener.accept(change.table().id(), rows))));
   }
 
