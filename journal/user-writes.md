@@ -20,7 +20,7 @@ All users' tables lie in the singleton shard, whose leader runs one request afte
 write becomes, for each table, rows to remove and rows to add. All checks come before the first
 change, so there is nothing to undo.
 
-- A lone UPDATE or DELETE travels as a statement. The leader finds its rows with the operators that
+- A lone UPDATE or DELETE travels as a statement, [unless it is long](containing-failures.md#writes). The leader finds its rows with the operators that
   queries use, by primary key where the condition allows.
 - INSERT and COPY travel as rows. `INSERT ... SELECT` reads at the statement's epoch.
 - A transaction sees its epoch, less the rows that it removed, plus its own, which it keeps in a

@@ -1,12 +1,12 @@
 package io.tidemark.client;
 
-import java.util.Set;
 import io.tidemark.plan.SessionOrder;
 import io.tidemark.plan.SessionRow;
 import io.tidemark.plan.Statement;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.SqlException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 

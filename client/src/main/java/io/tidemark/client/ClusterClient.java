@@ -1,14 +1,12 @@
 package io.tidemark.client;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import io.tidemark.plan.SessionOrder;
-import io.tidemark.plan.SessionRow;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.DataflowPlan;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SessionOrder;
+import io.tidemark.plan.SessionRow;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.Command;
@@ -17,7 +15,6 @@ import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.Roster;
-import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
 import io.tidemark.protocol.Tempo;
 import io.tidemark.protocol.ToCoordinator;
@@ -35,11 +32,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's connection to the cluster. */
@@ -47,7 +46,8 @@ public final class ClusterClient implements Cluster {
   private static final Duration TICK = Duration.ofMillis(10);
   private static final Duration HEARTBEAT = Duration.ofMillis(100);
   private static final long IN_USE_NANOS = Duration.ofSeconds(4).toNanos();
-  private static final long MAX_WRITE_BYTES_IN_FLIGHT = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
+  private static final long MAX_WRITE_BYTES_IN_FLIGHT =
+      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
 
   /** Workers take about this long to enter a new generation. */
   private static final Duration RECOVERY = Duration.ofMillis(100);
@@ -79,7 +79,7 @@ public final class ClusterClient implements Cluster {
   private final Lease lease;
   private final Visibility visibility;
   private final SessionDirectory sessions;
-private final Requester commands;
+  private final Requester commands;
   private final Requester writes;
   private final AtomicLong writeBytesInFlight = new AtomicLong();
   private final Map<Long, Snapshot> pinned = new ConcurrentHashMap<>();
@@ -112,7 +112,7 @@ private final Requester commands;
 
     visibility = new Visibility(platform.clock(), loop, feed, confirmer);
     sessions = new SessionDirectory(platform, loop, roster);
-commands = new Requester(platform, Duration.ofMillis(300));
+    commands = new Requester(platform, Duration.ofMillis(300));
     writes = new Requester(platform, Duration.ofSeconds(1));
   }
 
@@ -256,7 +256,10 @@ commands = new Requester(platform, Duration.ofMillis(300));
               .whenCompleteAsync(
                   (_, failure) -> {
                     if (failure == null) {
-                      writes.submit(new WriteSender(platform.network(), feed, request), OUTCOME_UNKNOWN, result);
+                      writes.submit(
+                          new WriteSender(platform.network(), feed, request),
+                          OUTCOME_UNKNOWN,
+                          result);
                     } else {
                       result.completeExceptionally(failure);
                     }
@@ -278,8 +281,13 @@ commands = new Requester(platform, Duration.ofMillis(300));
 
   @Override
   public CompletableFuture<Set<Integer>> signal(SessionOrder order) {
-    return sessions.ask(order)
-        .thenApply(found -> found.values().stream().flatMap(List::stream).map(SessionRow::pid).collect(Collectors.toSet()));
+    return sessions
+        .ask(order)
+        .thenApply(found ->
+            found.values().stream()
+                .flatMap(List::stream)
+                .map(SessionRow::pid)
+                .collect(Collectors.toSet()));
   }
 
   SessionDirectory sessions() {
@@ -369,7 +377,8 @@ commands = new Requester(platform, Duration.ofMillis(300));
         confirmer.spare(coordinator);
       }
       case ToGateway.Confirmed answer -> confirmer.receive(coordinator, answer);
-      case ToGateway.SessionsAsked asked -> loop.execute(() -> sessions.receive(coordinator, asked));
+      case ToGateway.SessionsAsked asked ->
+          loop.execute(() -> sessions.receive(coordinator, asked));
       case ToGateway.SessionsFound found -> loop.execute(() -> sessions.receive(found));
       case ToGateway.Settled(RequestId id, Outcome outcome) ->
           loop.execute(() -> {

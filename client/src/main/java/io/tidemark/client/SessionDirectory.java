@@ -1,29 +1,29 @@
 package io.tidemark.client;
 
-import io.tidemark.types.SqlException;
-import io.tidemark.protocol.ToGateway;
-import io.tidemark.protocol.Roster;
-import java.time.Duration;
-import io.tidemark.types.SqlState;
-import java.util.SortedMap;
-import java.util.Map;
+import io.tidemark.plan.SessionOrder;
+import io.tidemark.plan.SessionRow;
 import io.tidemark.plan.SystemRelations;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import io.tidemark.runtime.Platform;
-import io.tidemark.runtime.Loop;
+import io.tidemark.protocol.Roster;
 import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToGateway;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Platform;
 import io.tidemark.types.Batch;
 import io.tidemark.types.NodeId;
-import java.util.concurrent.CompletableFuture;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import io.tidemark.plan.SessionRow;
-import io.tidemark.plan.SessionOrder;
-import io.tidemark.runtime.Channel;
-import io.tidemark.runtime.Network;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reaches the SQL sessions of all gateways. They know nothing of each other, so any coordinator
@@ -70,15 +70,18 @@ final class SessionDirectory {
 
   /** Returns the rows of {@link SystemRelations#SESSIONS}. Safe from any thread. */
   CompletableFuture<Batch> rows() {
-    return ask(SessionOrder.LIST).thenApply(found -> {
-      List<@Nullable Object[]> rows = new ArrayList<>();
-      found.forEach((gateway, sessions) -> sessions.forEach(session -> rows.add(rowOf(gateway, session))));
-      return SystemRows.batch(SystemRelations.SESSIONS, rows);
-    });
+    return ask(SessionOrder.LIST)
+        .thenApply(found -> {
+          List<@Nullable Object[]> rows = new ArrayList<>();
+          found.forEach((gateway, sessions) ->
+              sessions.forEach(session -> rows.add(rowOf(gateway, session))));
+          return SystemRows.batch(SystemRelations.SESSIONS, rows);
+        });
   }
 
   void receive(NodeId coordinator, ToGateway.SessionsAsked asked) {
-    // The asker is asked each time, to learn which gateways are left. An order still acts only once.
+    // The asker is asked each time, to learn which gateways are left. An order still acts only
+    // once.
     Inquiry mine = asked.asker().equals(network.self()) ? open.get(asked.id()) : null;
     if (mine != null && mine.answers.containsKey(network.self())) {
       finishIfAnswered(asked.id(), mine, asked.gateways());
@@ -91,7 +94,9 @@ final class SessionDirectory {
                     coordinator,
                     Channel.COORDINATOR,
                     new ToCoordinator.TellGateway(
-                        asked.asker(), new ToGateway.SessionsFound(asked.id(), network.self(), sessions, asked.gateways()))));
+                        asked.asker(),
+                        new ToGateway.SessionsFound(
+                            asked.id(), network.self(), sessions, asked.gateways()))));
   }
 
   void receive(ToGateway.SessionsFound found) {
@@ -119,7 +124,8 @@ final class SessionDirectory {
       inquiry.result.completeExceptionally(
           new SqlException(
               SqlState.CANNOT_CONNECT_NOW,
-              "not all gateways answer for their sessions; these did: " + inquiry.answers.keySet()));
+              "not all gateways answer for their sessions; these did: "
+                  + inquiry.answers.keySet()));
       return;
     }
     List<NodeId> coordinators = roster.get().coordinators();

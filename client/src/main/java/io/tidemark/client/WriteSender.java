@@ -1,18 +1,19 @@
 package io.tidemark.client;
 
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.types.NodeId;
-import io.tidemark.protocol.ShardRequest;
-import io.tidemark.protocol.RequestId;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.RequestId;
+import io.tidemark.protocol.ShardRequest;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
+import io.tidemark.types.NodeId;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one write to the leader of users' tables, each time that it is due. If a node fails while it
- * has a large write, the write may be the cause, so the next leader is only asked for its outcome.
+ * Sends one write to the leader of users' tables, each time that it is due. If a node fails while
+ * it has a large write, the write may be the cause, so the next leader is only asked for its
+ * outcome.
  */
 final class WriteSender implements Consumer<RequestId> {
   private static final int LARGE_BYTES = 1 << 20;
@@ -41,6 +42,8 @@ final class WriteSender implements Consumer<RequestId> {
     receiver = placement.shards().get(Dataflow.SINGLETON_SHARD).leader();
     generation = placement.generation();
     network.send(
-        receiver, Channel.REQUEST, withdrawn ? ShardRequest.Write.withdrawal(id) : new ShardRequest.Write(id, request));
+        receiver,
+        Channel.REQUEST,
+        withdrawn ? ShardRequest.Write.withdrawal(id) : new ShardRequest.Write(id, request));
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -34,6 +33,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -199,7 +199,8 @@ public final class Coordinator {
       }
       case GatewayStatus status -> renew(from, status);
       case ToCoordinator.AskGateways question -> askGateways(from, question);
-      case ToCoordinator.TellGateway(NodeId asker, var answer) -> network.send(asker, Channel.GATEWAY, answer);
+      case ToCoordinator.TellGateway(NodeId asker, var answer) ->
+          network.send(asker, Channel.GATEWAY, answer);
       case ToCoordinator.CoordinatorStatus status -> {
         reporter.accept(from, status);
         register().accept(from, status);
@@ -231,7 +232,9 @@ public final class Coordinator {
 
   private void askGateways(NodeId asker, ToCoordinator.AskGateways question) {
     List<NodeId> all =
-        Stream.concat(Stream.of(asker), gateways.heard().stream().map(GatewayStatus::gateway)).distinct().toList();
+        Stream.concat(Stream.of(asker), gateways.heard().stream().map(GatewayStatus::gateway))
+            .distinct()
+            .toList();
     ToGateway order = new ToGateway.SessionsAsked(asker, question.id(), question.order(), all);
     all.stream()
         .filter(gateway -> gateway.equals(asker) || !question.answered().contains(gateway))

@@ -287,16 +287,21 @@ class ViewsTest {
     String create = "CREATE SOURCE noisy (n int) WITH (connector = 'test')";
     Engine wide = new Engine(1, 1).create(create).create(create.replace("noisy", "quiet"));
     wide.insert("tidemark.rejections", "quiet,0,1,bad,kept").commit();
-    String[] events = IntStream.range(0, 100_000).mapToObj(i -> "noisy,0," + i + ",bad,old").toArray(String[]::new);
+    String[] events =
+        IntStream.range(0, 100_000)
+            .mapToObj(i -> "noisy,0," + i + ",bad,old")
+            .toArray(String[]::new);
     for (int epoch = 0; epoch < 6; epoch++) {
       wide.insert("tidemark.rejections", events).commit();
     }
     wide.drop("noisy").step();
-    assertThatThrownBy(() -> wide.read("tidemark.rejected_events")).hasMessageContaining("worked off");
+    assertThatThrownBy(() -> wide.read("tidemark.rejected_events"))
+        .hasMessageContaining("worked off");
 
     wide.create(create).insert("tidemark.rejections", "noisy,0,1,bad,new").step();
     wide.step();
-    assertThat(wide.read("tidemark.rejected_events")).containsExactlyInAnyOrder("quiet,0,1,bad,kept", "noisy,0,1,bad,new");
+    assertThat(wide.read("tidemark.rejected_events"))
+        .containsExactlyInAnyOrder("quiet,0,1,bad,kept", "noisy,0,1,bad,new");
   }
 
   @Test

@@ -1,22 +1,23 @@
 package io.tidemark.expression;
 
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.tidemark.types.SqlState;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.plan.Expr;
+import io.tidemark.types.Batch;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
 import java.math.BigDecimal;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidemark.types.SqlType;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Timeout;
-import io.tidemark.types.Batch;
 import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.tidemark.types.Vector;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each of these rows took seconds, or megabytes, before it had a limit. */
 @Timeout(60)
@@ -70,7 +71,8 @@ class RowLimitsTest {
     assertThat(inView(call("strpos", HUGE + "b", "a".repeat(200_000) + "b"))).isEqualTo("300001");
     assertThat(inView(call("strpos", HUGE, "a".repeat(200_000) + "b"))).isEqualTo("0");
     assertThat(inView(call("translate", HUGE, "b".repeat(200_000) + "a", "c"))).isEmpty();
-    assertThat(inView(call("power", new BigDecimal("1.000137"), BigDecimal.valueOf(365)))).startsWith("1.0512");
+    assertThat(inView(call("power", new BigDecimal("1.000137"), BigDecimal.valueOf(365))))
+        .startsWith("1.0512");
     assertThat(inView(call("round", BigDecimal.valueOf(51), -131_000))).isEqualTo("0");
     assertThat(inView(call("round", BigDecimal.valueOf(51), -2))).isEqualTo("100");
     assertThat(inView(cast("1e308", SqlType.NUMERIC))).hasSize(309);
@@ -87,9 +89,12 @@ class RowLimitsTest {
 
   @Test
   void whatCannotBeRightIsRefusedBeforeItIsWrittenOut() {
-    assertThat(statesOf(cast("9e131000", PRICE), 50_000)).containsOnly(SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
-    assertThat(statesOf(cast("1." + "1".repeat(900_000) + " s", SqlType.INTERVAL), 20)).containsOnly(SqlState.INVALID_DATETIME_FORMAT);
-    assertThat(statesOf(call("~", "a", "(" + "a".repeat(4000) + "){1000}"), 20)).containsOnly(SqlState.INVALID_REGULAR_EXPRESSION);
+    assertThat(statesOf(cast("9e131000", PRICE), 50_000))
+        .containsOnly(SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
+    assertThat(statesOf(cast("1." + "1".repeat(900_000) + " s", SqlType.INTERVAL), 20))
+        .containsOnly(SqlState.INVALID_DATETIME_FORMAT);
+    assertThat(statesOf(call("~", "a", "(" + "a".repeat(4000) + "){1000}"), 20))
+        .containsOnly(SqlState.INVALID_REGULAR_EXPRESSION);
   }
 
   private static List<SqlState> statesOf(Row row, int copies) {
@@ -124,7 +129,9 @@ class RowLimitsTest {
 
   private static Row call(String function, Object... values) {
     List<Expr> columns =
-        IntStream.range(0, values.length).<Expr>mapToObj(i -> new Expr.ColumnRef(i, typeOf(values[i]))).toList();
+        IntStream.range(0, values.length)
+            .<Expr>mapToObj(i -> new Expr.ColumnRef(i, typeOf(values[i])))
+            .toList();
     return new Row(Functions.call(function, columns), List.of(values));
   }
 
@@ -133,6 +140,8 @@ class RowLimitsTest {
   }
 
   private static SqlType typeOf(Object value) {
-    return value instanceof String ? SqlType.TEXT : value instanceof Integer ? SqlType.INTEGER : SqlType.NUMERIC;
+    return value instanceof String
+        ? SqlType.TEXT
+        : value instanceof Integer ? SqlType.INTEGER : SqlType.NUMERIC;
   }
 }

@@ -121,7 +121,7 @@ public final class Gateway implements AutoCloseable {
       states.put(loop, new LoopState(services, loop, epoll));
     }
     cluster.serve(sessions);
-listening =
+    listening =
         new ServerBootstrap()
             .group(loops)
             .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)

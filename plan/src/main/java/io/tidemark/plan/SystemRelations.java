@@ -160,9 +160,26 @@ public final class SystemRelations {
               new Column("from_offset", SqlType.BIGINT),
               new Column("to_offset", SqlType.BIGINT)));
 
-  public static final Relation.Virtual SESSIONS = new Relation.Virtual(new RelationId(60), "tidemark.sessions", List.of(new Column("gateway", SqlType.TEXT), new Column("pid", SqlType.INTEGER), new Column("usename", SqlType.TEXT), new Column("application_name", SqlType.TEXT), new Column("client_addr", SqlType.TEXT), new Column("client_port", SqlType.INTEGER), new Column("backend_start", SqlType.TIMESTAMPTZ), new Column("xact_start", SqlType.TIMESTAMPTZ), new Column("query_start", SqlType.TIMESTAMPTZ), new Column("state_change", SqlType.TIMESTAMPTZ), new Column("state", SqlType.TEXT), new Column("epoch", SqlType.BIGINT), new Column("query", SqlType.TEXT)));
+  public static final Relation.Virtual SESSIONS =
+      new Relation.Virtual(
+          new RelationId(60),
+          "tidemark.sessions",
+          List.of(
+              new Column("gateway", SqlType.TEXT),
+              new Column("pid", SqlType.INTEGER),
+              new Column("usename", SqlType.TEXT),
+              new Column("application_name", SqlType.TEXT),
+              new Column("client_addr", SqlType.TEXT),
+              new Column("client_port", SqlType.INTEGER),
+              new Column("backend_start", SqlType.TIMESTAMPTZ),
+              new Column("xact_start", SqlType.TIMESTAMPTZ),
+              new Column("query_start", SqlType.TIMESTAMPTZ),
+              new Column("state_change", SqlType.TIMESTAMPTZ),
+              new Column("state", SqlType.TEXT),
+              new Column("epoch", SqlType.BIGINT),
+              new Column("query", SqlType.TEXT)));
 
-public static final List<Relation> ALL =
+  public static final List<Relation> ALL =
       List.of(
           REJECTIONS,
           REJECTED_EVENTS,
@@ -178,7 +195,9 @@ public static final List<Relation> ALL =
           DEPENDENCIES,
           USERS,
           VIEW_OFFSETS,
-          SOURCE_GAPS, SESSIONS, SkippedRows.OF_ALL_VIEWS);
+          SOURCE_GAPS,
+          SESSIONS,
+          SkippedRows.OF_ALL_VIEWS);
 
   private SystemRelations() {}
 }

@@ -1,7 +1,7 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.SessionOrder;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.plan.SessionOrder;
 import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -168,7 +168,10 @@ public sealed interface ToCoordinator {
   /** Asks a resting cluster for the epoch after this one. */
   record WakeUp(long epoch) implements ToCoordinator {}
 
-  /** Has a coordinator pass an order on to the gateways that it hears, except those that have answered. */
+  /**
+   * Has a coordinator pass an order on to the gateways that it hears, except those that have
+   * answered.
+   */
   record AskGateways(long id, SessionOrder order, List<NodeId> answered) implements ToCoordinator {}
 
   /** A gateway's answer, for the coordinator to pass back. */

@@ -1,11 +1,11 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.SessionOrder;
-import io.tidemark.plan.SessionRow;
-import io.tidemark.types.NodeId;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.SessionOrder;
+import io.tidemark.plan.SessionRow;
 import io.tidemark.runtime.Stored;
+import io.tidemark.types.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +35,12 @@ public sealed interface ToGateway {
       implements ToGateway {}
 
   /** Another gateway's order, or this one's own, which goes to all of {@code gateways}. */
-  record SessionsAsked(NodeId asker, long id, SessionOrder order, List<NodeId> gateways) implements ToGateway {}
+  record SessionsAsked(NodeId asker, long id, SessionOrder order, List<NodeId> gateways)
+      implements ToGateway {}
 
   /** The sessions of one of {@code gateways} that an order has reached. */
-  record SessionsFound(long id, NodeId gateway, List<SessionRow> sessions, List<NodeId> gateways) implements ToGateway {}
+  record SessionsFound(long id, NodeId gateway, List<SessionRow> sessions, List<NodeId> gateways)
+      implements ToGateway {}
 
   /** Answers {@link ToCoordinator.Submit}. */
   record Settled(RequestId id, Outcome outcome) implements ToGateway {}

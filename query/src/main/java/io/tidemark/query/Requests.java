@@ -29,7 +29,11 @@ public final class Requests implements ShardRequests {
 
   @Override
   public byte[] write(
-      byte[] request, Catalog catalog, ShardWriter shard, WriteAdmission admission, BiConsumer<RelationId, Batch> changes) {
+      byte[] request,
+      Catalog catalog,
+      ShardWriter shard,
+      WriteAdmission admission,
+      BiConsumer<RelationId, Batch> changes) {
     return ShardWrites.write(request, catalog, shard, admission, changes);
   }
 }

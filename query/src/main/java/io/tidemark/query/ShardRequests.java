@@ -27,7 +27,11 @@ public interface ShardRequests {
    * @throws SqlException if it fails, and then nothing was written
    */
   byte[] write(
-      byte[] request, Catalog catalog, ShardWriter shard, WriteAdmission admission, BiConsumer<RelationId, Batch> changes);
+      byte[] request,
+      Catalog catalog,
+      ShardWriter shard,
+      WriteAdmission admission,
+      BiConsumer<RelationId, Batch> changes);
 
   /** Runs a write however long it takes. */
   default byte[] write(

@@ -1,11 +1,11 @@
 package io.tidemark.query;
 
-import io.tidemark.query.write.ShardWrites;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.write.PendingWrites;
+import io.tidemark.query.write.ShardWrites;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import java.util.Optional;
@@ -41,7 +41,8 @@ public interface Transaction {
 
   /**
    * Builds the request for a statement that is a transaction of its own. An UPDATE or DELETE will
-   * run on the latest state and cannot conflict, unless it {@link #needsScan}. {@link #rowCount} gives the statement's count.
+   * run on the latest state and cannot conflict, unless it {@link #needsScan}. {@link #rowCount}
+   * gives the statement's count.
    */
   static CompletableFuture<byte[]> autocommit(
       Statement.Write write,
@@ -52,7 +53,10 @@ public interface Transaction {
     return PendingWrites.requestFor(write, catalog, context, executor, memory);
   }
 
-  /** Returns whether a result says that an UPDATE or DELETE was too long for an epoch, and has not run. */
+  /**
+   * Returns whether a result says that an UPDATE or DELETE was too long for an epoch, and has not
+   * run.
+   */
   static boolean needsScan(byte[] result) {
     return rowCount(result) == ShardWrites.NEEDS_SCAN;
   }
@@ -62,7 +66,11 @@ public interface Transaction {
    * fails with 40001 if one of them has been deleted by the time it runs.
    */
   static CompletableFuture<byte[]> scan(
-      Statement.Write write, Catalog catalog, QueryContext context, Executor executor, LongConsumer memory) {
+      Statement.Write write,
+      Catalog catalog,
+      QueryContext context,
+      Executor executor,
+      LongConsumer memory) {
     return ShardWrites.scannedRequest(write, catalog, context, executor, memory);
   }
 

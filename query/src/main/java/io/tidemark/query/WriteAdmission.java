@@ -1,9 +1,9 @@
 package io.tidemark.query;
 
 import io.tidemark.types.Batch;
-import java.util.function.Consumer;
-import java.util.function.BiConsumer;
 import io.tidemark.types.RelationId;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Decides how much of an epoch one write may take. All views wait while a write runs. */
 public interface WriteAdmission {
@@ -27,7 +27,8 @@ public interface WriteAdmission {
    * @param grows whether a table gets more rows, or rows of twice the size
    * @param changes gives a listener each table's changed rows, and changes nothing
    */
-  record Demand(long rows, long bytes, boolean grows, Consumer<BiConsumer<RelationId, Batch>> changes) {}
+  record Demand(
+      long rows, long bytes, boolean grows, Consumer<BiConsumer<RelationId, Batch>> changes) {}
 
   /** Returns whether an UPDATE or DELETE may examine so many more rows inside the epoch. */
   boolean mayScan(int rows, int bytes);

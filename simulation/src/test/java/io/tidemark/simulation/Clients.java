@@ -64,7 +64,10 @@ final class Clients {
     withSession(
         300,
         session ->
-            referee.noteSent(nextNote, session.write("INSERT INTO notes VALUES ($1)", nextNote++), this::isRefusalForFullDisk));
+            referee.noteSent(
+                nextNote,
+                session.write("INSERT INTO notes VALUES ($1)", nextNote++),
+                this::isRefusalForFullDisk));
     withSession(
         300,
         session ->

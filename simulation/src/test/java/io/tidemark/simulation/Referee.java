@@ -1,6 +1,5 @@
 package io.tidemark.simulation;
 
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.Snapshot;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 
 /** Holds everything that clients are told against the promises. */
 final class Referee {
@@ -104,7 +104,10 @@ final class Referee {
         .isBetween(floor.increments, incrementsSent - incrementsRefused);
   }
 
-  /** An insert may also be refused for a reason that {@code excused} accepts. It must then have no effect. */
+  /**
+   * An insert may also be refused for a reason that {@code excused} accepts. It must then have no
+   * effect.
+   */
   void noteSent(long id, CompletableFuture<Long> write, Predicate<Throwable> excused) {
     String note = Long.toString(id);
     sentNotes.add(note);
@@ -116,18 +119,26 @@ final class Referee {
     track(write, () -> incrementsConfirmed++, () -> incrementsRefused++, _ -> false);
   }
 
-  private void track(CompletableFuture<Long> write, Runnable confirmed, Runnable refused, Predicate<Throwable> excused) {
+  private void track(
+      CompletableFuture<Long> write,
+      Runnable confirmed,
+      Runnable refused,
+      Predicate<Throwable> excused) {
     allowOnly(
-        write.whenComplete((count, failure) -> {
-          if (failure == null) {
-            assertThat(count).isOne();
-            confirmed.run();
-          } else if (cause(failure) instanceof SqlException e
-              && e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
-            refused.run();
-}
-})
-.exceptionallyCompose(failure -> excused.test(failure) ? CompletableFuture.completedFuture(0L) : CompletableFuture.failedFuture(failure)),
+        write
+            .whenComplete((count, failure) -> {
+              if (failure == null) {
+                assertThat(count).isOne();
+                confirmed.run();
+              } else if (cause(failure) instanceof SqlException e
+                  && e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+                refused.run();
+              }
+            })
+            .exceptionallyCompose(failure ->
+                excused.test(failure)
+                    ? CompletableFuture.completedFuture(0L)
+                    : CompletableFuture.failedFuture(failure)),
         SqlState.CANNOT_CONNECT_NOW,
         SqlState.STATEMENT_COMPLETION_UNKNOWN);
   }

@@ -1,8 +1,8 @@
 package io.tidemark.types;
 
-import java.util.Objects;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Objects;
 import java.util.stream.LongStream;
 
 /** Arithmetic on the unscaled longs of compact numerics, and the limits of all numerics. */
@@ -70,7 +70,9 @@ public final class Decimals {
     vector.set(row, rounded(type, vector.get(row)));
   }
 
-  /** Does the same for one value. It looks at the magnitude first, since scaling 9e131000 is slow. */
+  /**
+   * Does the same for one value. It looks at the magnitude first, since scaling 9e131000 is slow.
+   */
   public static BigDecimal rounded(SqlType type, BigDecimal value) {
     if (type.precision() == SqlType.ANY) {
       return value;

@@ -1,8 +1,8 @@
 package io.tidemark.connectors.json;
 
-import io.tidemark.types.Decimals;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.tidemark.types.Decimals;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -36,7 +36,7 @@ public record ValueParser(@Nullable TimeUnit timestampUnit) {
   /** Appends one value, or throws a {@link SqlException} and appends nothing. */
   void parse(SqlType type, byte[] text, int from, int length, Vector into) {
     Decimals.checkCheap(type, text, from, length);
-SqlType.Kind kind = type.kind();
+    SqlType.Kind kind = type.kind();
     boolean timestamp = kind == SqlType.Kind.TIMESTAMP || kind == SqlType.Kind.TIMESTAMPTZ;
     BigDecimal count = timestamp || kind == SqlType.Kind.DATE ? number(text, from, length) : null;
     if (count != null && timestamp && timestampUnit != null) {

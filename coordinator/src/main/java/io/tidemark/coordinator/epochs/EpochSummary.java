@@ -186,7 +186,7 @@ final class EpochSummary {
                         a.rows() + b.rows())));
     return byCause.values().stream()
         .filter(error -> !planned.catalog().suspended().containsKey(error.view()))
-.filter(error -> error.rows() != 0 && planned.catalog().find(error.view()).isPresent())
+        .filter(error -> error.rows() != 0 && planned.catalog().find(error.view()).isPresent())
         .toList();
   }
 }

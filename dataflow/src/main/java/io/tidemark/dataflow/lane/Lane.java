@@ -94,20 +94,24 @@ public final class Lane implements Dataflow {
       running = task;
       try {
         unfinished.set(number, visit(task, shard, state, epoch));
-} catch (RuntimeException | StackOverflowError e) {
+      } catch (RuntimeException | StackOverflowError e) {
         throw ViewFailure.blaming(task.view(), e);
       }
-      
     }
     index.visited(stage, shard, epoch, unfinished);
     running = null;
     wiring.inbox.clear();
   }
 
-  /** Runs a task if it has work, and then has those looked at that it may have given some. Returns whether it has work left. */
-private boolean visit(Schedule.Task task, int shard, ShardWriter state, EpochContext epoch) {
+  /**
+   * Runs a task if it has work, and then has those looked at that it may have given some. Returns
+   * whether it has work left.
+   */
+  private boolean visit(Schedule.Task task, int shard, ShardWriter state, EpochContext epoch) {
     wiring.drainDirectCombiner(task);
-    boolean sweeping = task.view().equals(SystemRelations.REJECTED_EVENTS.id()) && rejectionSweep.run((Node.Appending) task.node(), state, hasRecords(task));
+    boolean sweeping =
+        task.view().equals(SystemRelations.REJECTED_EVENTS.id())
+            && rejectionSweep.run((Node.Appending) task.node(), state, hasRecords(task));
     if ((task.node() instanceof Node.Grouping && unloadBlocks(task))
         || hasRecords(task)
         || task.node().runsWithoutInput(shard)
@@ -120,10 +124,10 @@ private boolean visit(Schedule.Task task, int shard, ShardWriter state, EpochCon
     for (Route route : schedule.routesFrom(task)) {
       if (route.direct()) {
         due.set(route.task().number());
-}
-}
-return sweeping || hasBacklog(task, state);
-}
+      }
+    }
+    return sweeping || hasBacklog(task, state);
+  }
 
   private static boolean hasBacklog(Schedule.Task task, ShardWriter state) {
     return NodeRunners.hasBacklog(task.node(), state);

@@ -1,29 +1,30 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.storage.KeyRange;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.plan.ViewError;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.HashMap;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.layout.Chunks;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.SystemRelations;
-import java.util.stream.Collectors;
+import io.tidemark.plan.ViewError;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
-import io.tidemark.types.BytesVector;
-import io.tidemark.plan.Relation;
-import io.tidemark.dataflow.layout.Chunks;
+import java.util.HashMap;
 import java.util.List;
-import io.tidemark.storage.ShardWriter;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.tidemark.dataflow.graph.Node;
-import io.tidemark.plan.Catalog;
-import io.tidemark.dataflow.bytes.Counts;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes the rejected events of dropped sources, a bounded part in each epoch, and has reads of them
- * wait meanwhile. Rows have only a source's name, so a shard with rows also stores which sources it
- * knows, each with the number of chunks that were there before it.
+ * Deletes the rejected events of dropped sources, a bounded part in each epoch, and has reads of
+ * them wait meanwhile. Rows have only a source's name, so a shard with rows also stores which
+ * sources it knows, each with the number of chunks that were there before it.
  */
 final class RejectionSweep {
   /** What all shards together sweep in an epoch, which is up to half a million events. */
@@ -64,7 +65,10 @@ final class RejectionSweep {
     Map<Integer, Long> before = stored.isNull(0) ? Map.of() : parse(stored.text(0));
     Map<Integer, Long> known = new TreeMap<>();
     // A shard that names no sources has rows from an earlier release, which may be any source's.
-    sources.forEach(source -> known.put(source.id().value(), before.getOrDefault(source.id().value(), stored.isNull(0) ? 0 : chunks)));
+    sources.forEach(source ->
+        known.put(
+            source.id().value(),
+            before.getOrDefault(source.id().value(), stored.isNull(0) ? 0 : chunks)));
     if (stored.isNull(0) || !known.equals(before)) {
       state.put(rejections.counter(), vectorOf(SOURCES), vectorOf(format(known).getBytes(UTF_8)));
     }
@@ -83,15 +87,22 @@ final class RejectionSweep {
       }
       state.put(rejections.counter(), vectorOf(PROGRESS), progress);
       errors.addCondition(
-          ViewError.bursts(SystemRelations.REJECTED_EVENTS.id(), (reached == null ? 0 : 1) - (wasUnderWay ? 1 : 0)));
+          ViewError.bursts(
+              SystemRelations.REJECTED_EVENTS.id(),
+              (reached == null ? 0 : 1) - (wasUnderWay ? 1 : 0)));
     }
     return reached != null;
   }
 
   /** Returns the key to go on after, or null at the end. */
-  private byte @Nullable [] sweep(Map<Integer, Long> known, byte @Nullable [] after, Node.Appending rejections, ShardWriter state) {
+  private byte @Nullable [] sweep(
+      Map<Integer, Long> known,
+      byte @Nullable [] after,
+      Node.Appending rejections,
+      ShardWriter state) {
     Map<String, Long> firstChunks = new HashMap<>();
-    sources.forEach(source -> firstChunks.put(source.name(), known.getOrDefault(source.id().value(), 0L) + 1));
+    sources.forEach(
+        source -> firstChunks.put(source.name(), known.getOrDefault(source.id().value(), 0L) + 1));
     Chunks format = new Chunks(rejections.input().types(), rejections.input().key());
     int pages = 0;
     do {
@@ -102,8 +113,13 @@ final class RejectionSweep {
       BytesVector changedKeys = new BytesVector();
       BytesVector changedChunks = new BytesVector();
       format.retain(
-          (chunk, name) -> Varints.read(keys.data, keys.starts[chunk]) >= firstChunks.getOrDefault(name, Long.MAX_VALUE),
-          keys, chunks, changedKeys, changedChunks);
+          (chunk, name) ->
+              Varints.read(keys.data, keys.starts[chunk])
+                  >= firstChunks.getOrDefault(name, Long.MAX_VALUE),
+          keys,
+          chunks,
+          changedKeys,
+          changedChunks);
       if (changedKeys.size > 0) {
         state.put(rejections.table(), changedKeys, changedChunks);
       }
@@ -116,17 +132,22 @@ final class RejectionSweep {
     return Arrays.stream(text.split(",", -1))
         .filter(entry -> !entry.isEmpty())
         .map(entry -> entry.split(":", -1))
-        .collect(Collectors.toMap(entry -> Integer.valueOf(entry[0]), entry -> entry.length > 1 ? Long.parseLong(entry[1]) : 0));
+        .collect(
+            Collectors.toMap(
+                entry -> Integer.valueOf(entry[0]),
+                entry -> entry.length > 1 ? Long.parseLong(entry[1]) : 0));
   }
 
   private static String format(Map<Integer, Long> known) {
-    return known.entrySet().stream().map(entry -> entry.getKey() + ":" + entry.getValue()).collect(Collectors.joining(","));
+    return known.entrySet().stream()
+        .map(entry -> entry.getKey() + ":" + entry.getValue())
+        .collect(Collectors.joining(","));
   }
 
   private static BytesVector vectorOf(byte[]... values) {
     BytesVector vector = new BytesVector();
     for (byte[] value : values) {
-vector.add(value);
+      vector.add(value);
     }
     return vector;
   }

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.layout;
 
-import java.util.function.BiPredicate;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.exchange.Inbox;
 import io.tidemark.dataflow.exchange.Records;
@@ -10,7 +9,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.codec.Varints;
 import java.util.List;
-import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import net.jpountz.lz4.LZ4Factory;
 
@@ -58,8 +57,8 @@ public final class Chunks implements RowReader {
   }
 
   /**
-   * Removes the rows that fail a test of their chunk's position and their first column, a text. For each chunk that this changes
-   * it appends the key, and what is left of the chunk or NULL.
+   * Removes the rows that fail a test of their chunk's position and their first column, a text. For
+   * each chunk that this changes it appends the key, and what is left of the chunk or NULL.
    */
   public void retain(
       BiPredicate<Integer, String> kept,

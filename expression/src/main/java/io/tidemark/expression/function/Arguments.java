@@ -1,6 +1,5 @@
 package io.tidemark.expression.function;
 
-import java.util.stream.IntStream;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
@@ -12,6 +11,7 @@ import io.tidemark.types.Vector;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One row's arguments as Java values, for functions that have no loop of their own. */
@@ -22,11 +22,11 @@ final class Arguments {
   }
 
   private final Vector[] vectors;
-private final RowLimits limits;
+  private final RowLimits limits;
   private int row;
 
   private Arguments(Vector[] vectors, RowLimits limits) {
-this.limits = limits;
+    this.limits = limits;
     this.vectors = vectors;
   }
 
@@ -73,7 +73,8 @@ this.limits = limits;
       case null -> result.setNull(row);
       case Boolean truth -> ((LongVector) result).values[row] = truth ? 1 : 0;
       case Double real -> ((DoubleVector) result).values[row] = real;
-      case BigDecimal exact -> ((DecimalVector) result).set(row, limits.checked(Decimals.checked(exact)));
+      case BigDecimal exact ->
+          ((DecimalVector) result).set(row, limits.checked(Decimals.checked(exact)));
       case Number integer -> ((LongVector) result).values[row] = integer.longValue();
       case String text -> store(text.getBytes(StandardCharsets.UTF_8), result);
       case byte[] bytes -> ((BytesVector) result).set(row, bytes, 0, bytes.length);
@@ -96,7 +97,9 @@ this.limits = limits;
 
   private static long bytesOf(Vector vector, int row) {
     if (vector instanceof ObjectVector objects && objects.values[row] instanceof Vector array) {
-      return IntStream.range(0, array.size).mapToLong(i -> array.isNull(i) ? 0 : bytesOf(array, i)).sum();
+      return IntStream.range(0, array.size)
+          .mapToLong(i -> array.isNull(i) ? 0 : bytesOf(array, i))
+          .sum();
     }
     return vector instanceof BytesVector strings ? strings.lengths[row] : Long.BYTES;
   }

@@ -130,9 +130,9 @@ final class ArrayFunctions {
   }
 
   private static String join(SqlType element, Arguments row) {
-Vector array = row.array(0);
-String separator = row.text(1);
-row.checkLength((long) separator.length() * array.size);
+    Vector array = row.array(0);
+    String separator = row.text(1);
+    row.checkLength((long) separator.length() * array.size);
     return IntStream.range(0, array.size)
         .mapToObj(i -> TextFormat.format(element, array, i))
         .filter(Objects::nonNull)

@@ -88,7 +88,8 @@ public final class Casts {
     BytesVector text = new BytesVector();
     Vector value = Vector.of(to);
     return (arguments, rows, count, result, limits) -> {
- for (int i = 0; i < count; i++) { text.clear();
+      for (int i = 0; i < count; i++) {
+        text.clear();
         value.clear();
         if (from.kind() == Kind.BOOLEAN) {
           text.add(((LongVector) arguments[0]).values[rows[i]] != 0 ? "true" : "false");

@@ -60,7 +60,11 @@ final class Like implements Kernel.Limited {
         Arrays.stream(arguments).skip(1).forEach(argument -> source.addFrom(argument, row));
       }
       boolean matches =
-          matches(texts.data, texts.starts[row], texts.starts[row] + texts.lengths[row], limits.steps((long) texts.lengths[row] + tokens.length));
+          matches(
+              texts.data,
+              texts.starts[row],
+              texts.starts[row] + texts.lengths[row],
+              limits.steps((long) texts.lengths[row] + tokens.length));
       ((LongVector) result).values[row] = matches != negated ? 1 : 0;
     }
   }

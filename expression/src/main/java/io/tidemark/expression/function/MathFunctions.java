@@ -23,7 +23,7 @@ final class MathFunctions {
 
   private static final int EXACT_DIGITS_PER_DIGIT = 20;
 
-private MathFunctions() {}
+  private MathFunctions() {}
 
   static void register(Registry registry) {
     addRounding(registry, "round", Math::rint, RoundingMode.HALF_UP);
@@ -32,16 +32,8 @@ private MathFunctions() {}
     addRounding(registry, "ceil", Math::ceil, RoundingMode.CEILING);
     registry.alias("ceiling", "ceil");
     registry.alias("mod", "%");
-    registry.add(
-        "round",
-        List.of(NUMERIC, INTEGER),
-        NUMERIC,
-        a -> round(a,  RoundingMode.HALF_UP));
-    registry.add(
-        "trunc",
-        List.of(NUMERIC, INTEGER),
-        NUMERIC,
-        a -> round(a,  RoundingMode.DOWN));
+    registry.add("round", List.of(NUMERIC, INTEGER), NUMERIC, a -> round(a, RoundingMode.HALF_UP));
+    registry.add("trunc", List.of(NUMERIC, INTEGER), NUMERIC, a -> round(a, RoundingMode.DOWN));
     registry.add("scale", ONE_NUMERIC, INTEGER, a -> a.decimal(0).scale());
     registry.add("sign", ONE_NUMERIC, NUMERIC, a -> BigDecimal.valueOf(a.decimal(0).signum()));
     registry.add("sqrt", ONE_NUMERIC, NUMERIC, a -> squareRoot(a.decimal(0)));
@@ -63,7 +55,10 @@ private MathFunctions() {}
     addFloat(registry, "log", x -> StrictMath.log10(logArgument(x)));
     registry.add("power", TWO_FLOATS, DOUBLE, a -> power(a.real(0), a.real(1)));
     registry.add(
-        "power", List.of(NUMERIC, NUMERIC), NUMERIC, a -> power(a.decimal(0), a.decimal(1), a.limits()));
+        "power",
+        List.of(NUMERIC, NUMERIC),
+        NUMERIC,
+        a -> power(a.decimal(0), a.decimal(1), a.limits()));
     // Falling back to double precision would give other digits than PostgreSQL's.
     List.of("exp", "ln", "log").forEach(name -> refuse(registry, name, ONE_NUMERIC));
     registry.alias("log10", "log");
@@ -172,7 +167,8 @@ private MathFunctions() {}
           "a fractional or huge power of a numeric (cast it to double precision)");
     }
     // Most of the exact power's digits are rounded away, so it may have more than a result.
-    limits.checkDigits(exponent.abs().longValue() * (base.precision() + base.scale()) / EXACT_DIGITS_PER_DIGIT);
+    limits.checkDigits(
+        exponent.abs().longValue() * (base.precision() + base.scale()) / EXACT_DIGITS_PER_DIGIT);
     int scale =
         Math.clamp(
             base.scale(),

@@ -67,7 +67,8 @@ final class NumericArithmetic {
     }
   }
 
-  private static void multiply(Vector[] arguments, int[] rows, int count, Vector result, RowLimits limits) {
+  private static void multiply(
+      Vector[] arguments, int[] rows, int count, Vector result, RowLimits limits) {
     DecimalVector products = (DecimalVector) result;
     DecimalVector a = (DecimalVector) arguments[0];
     DecimalVector b = (DecimalVector) arguments[1];

@@ -24,7 +24,10 @@ final class RegularExpressions {
 
   private static final int MAX_INSTRUCTIONS = 50_000;
 
-  /** The steps that a row may take are multiplied by this, since most instructions are never reached. */
+  /**
+   * The steps that a row may take are multiplied by this, since most instructions are never
+   * reached.
+   */
   private static final int INSTRUCTIONS_PER_STEP = 16;
 
   private RegularExpressions() {}
@@ -39,7 +42,10 @@ final class RegularExpressions {
       readsLeft = row.limits().steps(text.length()) * INSTRUCTIONS_PER_STEP / pattern.programSize();
     }
 
-    /** Returns the text itself, which is quicker to search, if reading it so often is within the limit. */
+    /**
+     * Returns the text itself, which is quicker to search, if reading it so often is within the
+     * limit.
+     */
     CharSequence readAtMost(long times) {
       return times * text.length() <= readsLeft ? text : this;
     }
@@ -139,13 +145,13 @@ final class RegularExpressions {
       String template = arguments.text(2);
       StringBuilder result = new StringBuilder();
       int copied = 0;
-long steps = arguments.limits().steps((long) text.length() + template.length());
+      long steps = arguments.limits().steps((long) text.length() + template.length());
       for (boolean more = true; more && match.find(); more = options.contains("g")) {
         steps -= template.length();
         if (steps < 0) {
           throw RowLimits.tooManySteps();
         }
-expand(template, match, result.append(text, copied, match.start()), arguments);
+        expand(template, match, result.append(text, copied, match.start()), arguments);
         copied = match.end();
         arguments.checkLength(result.length());
       }
@@ -166,7 +172,7 @@ expand(template, match, result.append(text, copied, match.start()), arguments);
           result.append(template.charAt(at));
         } else if (group <= match.groupCount() && match.start(group) >= 0) {
           result.append(match.group(group));
-row.checkLength(result.length());
+          row.checkLength(result.length());
         }
         at += group >= 0 || next == '\\' ? 2 : 1;
       }
@@ -177,13 +183,16 @@ row.checkLength(result.length());
   private static long writtenOut(String source) {
     long instructions = 0;
     for (Matcher count = COUNT.matcher(source); count.find(); ) {
-      instructions += Long.parseLong(count.group(2)) * (count.group(1).isEmpty() ? 1 : count.start());
+      instructions +=
+          Long.parseLong(count.group(2)) * (count.group(1).isEmpty() ? 1 : count.start());
     }
     return instructions;
   }
 
   private static Pattern compile(String source, int flags) {
-    if (source.length() > MAX_PATTERN_LENGTH || NESTED_COUNTS.matcher(source).find() || writtenOut(source) > MAX_INSTRUCTIONS) {
+    if (source.length() > MAX_PATTERN_LENGTH
+        || NESTED_COUNTS.matcher(source).find()
+        || writtenOut(source) > MAX_INSTRUCTIONS) {
       throw new SqlException(
           SqlState.INVALID_REGULAR_EXPRESSION, "regular expression is too complex");
     }

@@ -1,9 +1,9 @@
 package io.tidemark.expression.function;
 
-import io.tidemark.types.SqlException;
-import java.math.BigDecimal;
 import io.tidemark.types.Decimals;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.math.BigDecimal;
 
 /**
  * What one function may spend on one row. A limit depends on nothing but the row's own arguments,
@@ -31,7 +31,9 @@ public enum RowLimits {
 
   /** Fails unless a string of this length may be made from arguments of so many bytes. */
   void checkLength(long length, long inputBytes) {
-    if (length > freeBytes && (length > QUERY.freeBytes || length > freeBytes + RESULT_BYTES_PER_INPUT_BYTE * inputBytes)) {
+    if (length > freeBytes
+        && (length > QUERY.freeBytes
+            || length > freeBytes + RESULT_BYTES_PER_INPUT_BYTE * inputBytes)) {
       throw exceeded("requested length too large");
     }
   }

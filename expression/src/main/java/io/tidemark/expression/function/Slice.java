@@ -12,7 +12,7 @@ record Slice(byte[] data, int from, int to) {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int LONG_NEEDLE_BYTES = 256;
-private static final long LOW_BITS = 0x0101010101010101L;
+  private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = LOW_BITS << 7;
 
   int length() {
@@ -67,7 +67,10 @@ private static final long LOW_BITS = 0x0101010101010101L;
     return at < to ? at : -1;
   }
 
-  /** Searches as Knuth, Morris and Pratt do, since trying each place could take the product of the lengths. */
+  /**
+   * Searches as Knuth, Morris and Pratt do, since trying each place could take the product of the
+   * lengths.
+   */
   private int findLong(Slice needle, int start) {
     int[] borders = new int[needle.length()];
     for (int i = 1; i < borders.length; i++) {

@@ -1,8 +1,5 @@
 package io.tidemark.expression.function;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.PrimitiveIterator;
 import static io.tidemark.types.SqlType.BIGINT;
 import static io.tidemark.types.SqlType.BYTEA;
 import static io.tidemark.types.SqlType.INTEGER;
@@ -13,15 +10,16 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.function.IntUnaryOperator;
 
 /** The rarer functions of text, in the collation C, where only ASCII letters have a case. */
 final class TextFunctions {
   private static final List<SqlType> ONE = List.of(TEXT);
-
-  
 
   private TextFunctions() {}
 
@@ -45,7 +43,8 @@ final class TextFunctions {
         a -> translate(a.text(0), a.text(1), a.text(2)));
     for (String name : List.of("lpad", "rpad")) {
       Arguments.Formula pad =
-          a -> pad(a.text(0), a.integer(1), a.count() > 2 ? a.text(2) : " ", name.equals("lpad"), a);
+          a ->
+              pad(a.text(0), a.integer(1), a.count() > 2 ? a.text(2) : " ", name.equals("lpad"), a);
       registry.add(name, List.of(TEXT, INTEGER), TEXT, pad);
       registry.add(name, List.of(TEXT, INTEGER, TEXT), TEXT, pad);
     }
@@ -97,17 +96,16 @@ final class TextFunctions {
     }
   }
 
-  
-
   private static String repeat(String text, long times, Arguments row) {
-row.checkLength(text.length() * times);
+    row.checkLength(text.length() * times);
     return text.repeat((int) Math.max(times, 0));
   }
 
   private static String translate(String text, String from, String to) {
     PrimitiveIterator.OfInt replacements = to.codePoints().iterator();
     Map<Integer, Integer> changes = new HashMap<>();
-    from.codePoints().forEach(c -> changes.putIfAbsent(c, replacements.hasNext() ? replacements.nextInt() : -1));
+    from.codePoints()
+        .forEach(c -> changes.putIfAbsent(c, replacements.hasNext() ? replacements.nextInt() : -1));
     return map(text, c -> changes.getOrDefault(c, c));
   }
 

@@ -81,10 +81,14 @@ final class TextSlices {
       boolean leading = !name.equals("rtrim");
       boolean trailing = !name.equals("ltrim");
       addCut(registry, name, ONE, a -> trim(a.slice(0), SPACE, leading, trailing));
-      addCut(registry, name, TWO, a -> {
-        a.limits().checkSearches(a.slice(0).length(), a.slice(1).length());
-        return trim(a.slice(0), a.slice(1), leading, trailing);
-      });
+      addCut(
+          registry,
+          name,
+          TWO,
+          a -> {
+            a.limits().checkSearches(a.slice(0).length(), a.slice(1).length());
+            return trim(a.slice(0), a.slice(1), leading, trailing);
+          });
     }
   }
 
@@ -119,9 +123,9 @@ final class TextSlices {
   }
 
   private static int replace(Arguments row, BytesVector out) {
-Slice text = row.slice(0);
-Slice old = row.slice(1);
-Slice replacement = row.slice(2);
+    Slice text = row.slice(0);
+    Slice old = row.slice(1);
+    Slice replacement = row.slice(2);
     int length = 0;
     int at = text.from();
     for (int found = old.length() == 0 ? -1 : text.find(old, at);

@@ -1,8 +1,8 @@
 package io.tidemark.expression.program;
 
-import io.tidemark.expression.function.RowLimits;
 import io.tidemark.expression.function.Kernel;
 import io.tidemark.expression.function.Overload;
+import io.tidemark.expression.function.RowLimits;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.Vector;
@@ -31,7 +31,7 @@ final class KernelStep extends Step {
   void run(Program program, int[] rows, int count) {
     result.reset(program.input.size());
     // Whether a row fails in a view must not depend on its batch.
-if (program.limits == RowLimits.QUERY && result instanceof BytesVector strings) {
+    if (program.limits == RowLimits.QUERY && result instanceof BytesVector strings) {
       strings.maxBytes = MAX_STRICT_BYTES;
     }
     for (int i = 0; i < operands.length; i++) {

@@ -1,7 +1,7 @@
 package io.tidemark.expression.program;
 
-import io.tidemark.expression.function.RowLimits;
 import io.tidemark.expression.RowFailures;
+import io.tidemark.expression.function.RowLimits;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlException;

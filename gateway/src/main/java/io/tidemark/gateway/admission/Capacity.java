@@ -14,16 +14,16 @@ public final class Capacity {
 
   private final HeldEpochs heldEpochs = new HeldEpochs();
 
-public Capacity(long memoryBytes, int scans) {
+  public Capacity(long memoryBytes, int scans) {
     this.memoryBytes = memoryBytes;
     this.scans = scans;
   }
 
   public HeldEpochs heldEpochs() {
-return heldEpochs;
-}
+    return heldEpochs;
+  }
 
-public Account newAccount() {
+  public Account newAccount() {
     return new Account();
   }
 

@@ -1,8 +1,8 @@
 package io.tidemark.gateway.admission;
 
 import io.tidemark.types.SqlException;
-import java.util.HashMap;
 import io.tidemark.types.SqlState;
+import java.util.HashMap;
 import java.util.Map;
 
 /**

@@ -1,10 +1,10 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.plan.SystemRelations;
 import io.tidemark.client.Cluster;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.User;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -27,9 +27,12 @@ final class Privileges {
                 new SqlException(
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
                     "role \"%s\" was dropped".formatted(name)));
-    if (!user.administrator() && plan.query() != null && plan.query().reads().contains(SystemRelations.SESSIONS.id())) {
+    if (!user.administrator()
+        && plan.query() != null
+        && plan.query().reads().contains(SystemRelations.SESSIONS.id())) {
       throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: only administrators may see other sessions");
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: only administrators may see other sessions");
     }
     if (!user.administrator() && !isForEverybody(plan, name)) {
       throw new SqlException(
@@ -62,7 +65,7 @@ final class Privileges {
       // A backup has the hashes of passwords, and the secrets of sources.
       case BACKUP_ORIGIN, BACKUP_PAGE -> false;
       case PG_CANCEL_BACKEND, PG_TERMINATE_BACKEND -> false;
-case PIN_EPOCH, WAIT_FOR_OFFSET, PG_BACKEND_PID -> true;
+      case PIN_EPOCH, WAIT_FOR_OFFSET, PG_BACKEND_PID -> true;
       case CURRENT_SETTING, SET_CONFIG, CURRENT_USER, VERSION -> true;
     };
   }

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.plan.SessionOrder;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Cluster;
@@ -8,6 +7,7 @@ import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
+import io.tidemark.plan.SessionOrder;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.BackupPages;
 import io.tidemark.query.Cursor;
@@ -105,7 +105,9 @@ final class SessionCalls {
   }
 
   private static SessionOrder.Verb verbOf(SessionCall signal) {
-    return signal.kind() == SessionCall.Kind.PG_CANCEL_BACKEND ? SessionOrder.Verb.CANCEL : SessionOrder.Verb.TERMINATE;
+    return signal.kind() == SessionCall.Kind.PG_CANCEL_BACKEND
+        ? SessionOrder.Verb.CANCEL
+        : SessionOrder.Verb.TERMINATE;
   }
 
   private static Vector vectorOf(SqlType type, @Nullable Object result) {

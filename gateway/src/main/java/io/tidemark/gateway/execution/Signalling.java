@@ -1,17 +1,17 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.client.Cluster;
+import io.tidemark.gateway.session.Waiter;
+import io.tidemark.plan.SessionOrder;
+import io.tidemark.query.Step;
+import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.Vector;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
-import io.tidemark.gateway.session.Waiter;
-import java.util.Set;
-import io.tidemark.plan.SessionOrder;
-import io.tidemark.query.Step;
-import io.tidemark.client.Cluster;
-import io.tidemark.types.Vector;
-import io.tidemark.types.Batch;
 
 /** Passes a query's rows on, after cancelling or terminating the sessions that one column names. */
 final class Signalling implements Execution {
@@ -40,7 +40,10 @@ final class Signalling implements Execution {
       waiting = batch = next;
       LongVector pids = (LongVector) next.column(column);
       List<Integer> named =
-          IntStream.range(0, next.size()).filter(row -> !pids.isNull(row)).mapToObj(row -> (int) pids.values[row]).toList();
+          IntStream.range(0, next.size())
+              .filter(row -> !pids.isNull(row))
+              .mapToObj(row -> (int) pids.values[row])
+              .toList();
       signalled = cluster.signal(new SessionOrder(verb, named));
     }
     if (!signalled.isDone()) {

@@ -1,12 +1,12 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.gateway.session.Waiter;
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyReader;
 import io.tidemark.gateway.session.OpenTransaction;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
+import io.tidemark.gateway.session.Waiter;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -23,9 +23,9 @@ import java.util.function.Supplier;
 /** Runs INSERT, UPDATE, DELETE and COPY FROM. */
 final class Writes {
   /** A long statement starts again so often if others delete its rows before it commits. */
-private static final int MAX_SCANS = 8;
+  private static final int MAX_SCANS = 8;
 
-private Writes() {}
+  private Writes() {}
 
   static Execution start(
       Session session,
@@ -83,7 +83,8 @@ private Writes() {}
     }
   }
 
-  private static Execution send(Session session, Statement.Write write, Vector[] parameters, byte[] request, int scans) {
+  private static Execution send(
+      Session session, Statement.Write write, Vector[] parameters, byte[] request, int scans) {
     CompletableFuture<byte[]> outcome = session.changes().write(request);
     return Pending.after(
         outcome.handle((_, _) -> true),
@@ -102,20 +103,24 @@ private Writes() {}
           session.changes().settle();
           return Pending.afterCancellable(
               session.services().cluster().confirmed(session.services().background()),
-              latest -> Pending.afterCancellable(
-                  scan(session, write, parameters, latest),
-                  scanned -> send(session, write, parameters, scanned, scans + 1)));
+              latest ->
+                  Pending.afterCancellable(
+                      scan(session, write, parameters, latest),
+                      scanned -> send(session, write, parameters, scanned, scans + 1)));
         });
   }
 
   /** Finds a long statement's rows outside any epoch, so that no view waits for it. */
-  private static CompletableFuture<byte[]> scan(Session session, Statement.Write write, Vector[] parameters, Snapshot latest) {
+  private static CompletableFuture<byte[]> scan(
+      Session session, Statement.Write write, Vector[] parameters, Snapshot latest) {
     Executor background = session.services().background();
     LongConsumer memory = session.transaction().memory();
     QueryContext context = Reads.context(latest, parameters);
     Snapshot.Hold hold = latest.hold();
     CompletableFuture<byte[]> request =
-        startOn(background, () -> Transaction.scan(write, latest.catalog(), context, background, memory));
+        startOn(
+            background,
+            () -> Transaction.scan(write, latest.catalog(), context, background, memory));
     var _ = request.whenComplete((_, _) -> hold.close());
     return request;
   }

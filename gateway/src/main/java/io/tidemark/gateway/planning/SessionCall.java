@@ -1,7 +1,5 @@
 package io.tidemark.gateway.planning;
 
-import java.util.stream.Stream;
-import java.util.OptionalInt;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -12,16 +10,20 @@ import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A call of a function that asks the session or waits for the cluster, which no expression can. The
  * session makes the call, and gives the query its result as a further parameter.
  *
  * @param arguments yields one row
- * @param column is set for a call that is made for each row of the result instead. That column has the argument, which the session replaces by the call's result.
+ * @param column is set for a call that is made for each row of the result instead. That column has
+ *     the argument, which the session replaces by the call's result.
  */
-public record SessionCall(Kind kind, PreparedQuery arguments, SqlType resultType, OptionalInt column) {
+public record SessionCall(
+    Kind kind, PreparedQuery arguments, SqlType resultType, OptionalInt column) {
   /** The functions, by their names in upper case. */
   public enum Kind {
     PIN_EPOCH,
@@ -36,7 +38,11 @@ public record SessionCall(Kind kind, PreparedQuery arguments, SqlType resultType
     BACKUP_PAGE,
     CURRENT_SETTING,
     SET_CONFIG,
-    CURRENT_USER, VERSION, PG_BACKEND_PID, PG_CANCEL_BACKEND, PG_TERMINATE_BACKEND
+    CURRENT_USER,
+    VERSION,
+    PG_BACKEND_PID,
+    PG_CANCEL_BACKEND,
+    PG_TERMINATE_BACKEND
   }
 
   /**
@@ -48,7 +54,7 @@ public record SessionCall(Kind kind, PreparedQuery arguments, SqlType resultType
     private final Catalog catalog;
     private final int firstParameter;
     private final List<SessionCall> found = new ArrayList<>();
-private final List<SessionCall> byRow = new ArrayList<>();
+    private final List<SessionCall> byRow = new ArrayList<>();
 
     Extractor(Catalog catalog, int firstParameter) {
       this.catalog = catalog;
@@ -69,10 +75,13 @@ private final List<SessionCall> byRow = new ArrayList<>();
                 new Rel.Project(input, replaceAll(expressions));
             case Rel other -> other;
           };
-      return new Statement.Query(replaceSignals(Rels.map(rest, id -> id, this::replaceReading)), query.columns());
+      return new Statement.Query(
+          replaceSignals(Rels.map(rest, id -> id, this::replaceReading)), query.columns());
     }
 
-    /** Takes signals out of the select list, as in {@code SELECT pg_terminate_backend(pid) FROM …}. */
+    /**
+     * Takes signals out of the select list, as in {@code SELECT pg_terminate_backend(pid) FROM …}.
+     */
     private Rel replaceSignals(Rel plan) {
       if (!(plan instanceof Rel.Project(Rel input, var expressions))) {
         return plan;
@@ -80,7 +89,8 @@ private final List<SessionCall> byRow = new ArrayList<>();
       List<Expr> rest = new ArrayList<>(expressions);
       for (int column = 0; column < rest.size(); column++) {
         for (Kind kind : List.of(Kind.PG_CANCEL_BACKEND, Kind.PG_TERMINATE_BACKEND)) {
-          if (rest.get(column) instanceof Expr.Call(var function, var arguments, var type) && kind.name().equalsIgnoreCase(function)) {
+          if (rest.get(column) instanceof Expr.Call(var function, var arguments, var type)
+              && kind.name().equalsIgnoreCase(function)) {
             rest.set(column, arguments.getFirst());
             byRow.add(new SessionCall(kind, rowOf(List.of()), type, OptionalInt.of(column)));
           }
@@ -91,7 +101,8 @@ private final List<SessionCall> byRow = new ArrayList<>();
 
     private Expr replaceReading(Expr expression) {
       return expression instanceof Expr.Call(var function, var arguments, var type)
-              && Set.of("current_setting", "current_user", "version", "pg_backend_pid").contains(function)
+              && Set.of("current_setting", "current_user", "version", "pg_backend_pid")
+                  .contains(function)
               && arguments.stream().allMatch(Extractor::isConstant)
           ? replaceCall(function, arguments, type)
           : expression.mapChildren(this::replaceReading);

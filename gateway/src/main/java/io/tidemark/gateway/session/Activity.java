@@ -1,12 +1,14 @@
 package io.tidemark.gateway.session;
 
 import io.tidemark.plan.SessionRow;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
-import java.net.InetSocketAddress;
 import io.tidemark.sql.syntax.Secrets;
+import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 
-/** What a session is doing and since when, for operators. It belongs to the session's event loop. */
+/**
+ * What a session is doing and since when, for operators. It belongs to the session's event loop.
+ */
 public final class Activity {
   private static final int MAX_QUERY_CHARS = 1024;
 
@@ -47,7 +49,9 @@ public final class Activity {
     queryNanos = System.nanoTime();
   }
 
-  /** Notes a query that ran at some time without the session's knowledge, whose text was not kept. */
+  /**
+   * Notes a query that ran at some time without the session's knowledge, whose text was not kept.
+   */
   public void ranShortQuery(long nanos) {
     if (nanos != 0 && nanos - changedNanos > 0) {
       query = "<a short query>";
@@ -74,7 +78,8 @@ public final class Activity {
   }
 
   public SessionRow describe(Session session, InetSocketAddress client) {
-    long offsetMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) - System.nanoTime() / 1000;
+    long offsetMicros =
+        ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) - System.nanoTime() / 1000;
     return new SessionRow(
         pid,
         session.user(),

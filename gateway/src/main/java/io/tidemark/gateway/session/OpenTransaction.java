@@ -24,7 +24,7 @@ public final class OpenTransaction implements AutoCloseable {
   private @Nullable WriteMemory memory;
   private @Nullable CompletableFuture<Snapshot> snapshot;
   private Snapshot.@Nullable Hold hold;
-private long heldEpoch;
+  private long heldEpoch;
   private @Nullable Transaction writes;
   private @Nullable PendingDdl ddl;
   private final List<String> savepoints = new ArrayList<>();
@@ -42,8 +42,8 @@ private long heldEpoch;
   public void keep(Snapshot epoch) {
     if (snapshot == null) {
       capacity.heldEpochs().enter(epoch.epoch());
-heldEpoch = epoch.epoch();
-hold = epoch.hold();
+      heldEpoch = epoch.epoch();
+      hold = epoch.hold();
       snapshot = CompletableFuture.completedFuture(epoch);
     }
   }
@@ -52,7 +52,7 @@ hold = epoch.hold();
   public void giveUpEpoch() {
     if (hold != null) {
       hold.close();
-capacity.heldEpochs().leave(heldEpoch);
+      capacity.heldEpochs().leave(heldEpoch);
       hold = null;
       snapshot =
           CompletableFuture.failedFuture(
@@ -63,11 +63,11 @@ capacity.heldEpochs().leave(heldEpoch);
   }
 
   /** Returns the epoch that it keeps readable, if any. */
-public @Nullable Long heldEpoch() {
-return hold == null ? null : heldEpoch;
-}
+  public @Nullable Long heldEpoch() {
+    return hold == null ? null : heldEpoch;
+  }
 
-public boolean hasWritten() {
+  public boolean hasWritten() {
     return writes != null;
   }
 
@@ -135,7 +135,7 @@ public boolean hasWritten() {
   public void close() {
     if (hold != null) {
       hold.close();
-capacity.heldEpochs().leave(heldEpoch);
+      capacity.heldEpochs().leave(heldEpoch);
     }
     if (memory != null) {
       memory.close();

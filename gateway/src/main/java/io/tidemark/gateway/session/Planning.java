@@ -39,7 +39,7 @@ public final class Planning implements AutoCloseable {
     this.runs = runs;
     this.session = session;
     this.text = text;
- session.activity().began(text.sql());
+    session.activity().began(text.sql());
     this.index = index;
   }
 

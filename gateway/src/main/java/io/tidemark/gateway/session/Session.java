@@ -40,7 +40,7 @@ public final class Session implements AutoCloseable {
   private final PreparedStatements statements;
   private final OpenTransaction transaction;
   private final Capacity.Account texts;
-private final Activity activity = new Activity();
+  private final Activity activity = new Activity();
   private Status status = Status.IMPLICIT;
   private int blocksEnded;
   private boolean admitted;
@@ -66,10 +66,10 @@ private final Activity activity = new Activity();
   }
 
   public Activity activity() {
-return activity;
-}
+    return activity;
+  }
 
-public Waiter waiter() {
+  public Waiter waiter() {
     return waiter;
   }
 

@@ -24,7 +24,7 @@ public enum Setting {
   DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off"),
   EXTRA_FLOAT_DIGITS("extra_float_digits", "1"),
   /** An open transaction is a pin, and so must last ten minutes. */
-IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "12min"),
+  IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "12min"),
   IN_HOT_STANDBY("in_hot_standby", "off"),
   INTEGER_DATETIMES("integer_datetimes", "on"),
   INTERVAL_STYLE("IntervalStyle", "postgres"),

@@ -14,7 +14,7 @@ public final class Settings {
   private final Duration maxStaleness;
   private final Duration statementTimeout;
   private final Duration idleInTransactionTimeout;
-private final Zone zone;
+  private final Zone zone;
 
   private Settings(EnumMap<Setting, String> changed) {
     this.changed = changed;
@@ -23,7 +23,7 @@ private final Zone zone;
     maxStaleness = Setting.duration(get(Setting.MAX_STALENESS));
     statementTimeout = Setting.duration(get(Setting.STATEMENT_TIMEOUT));
     idleInTransactionTimeout = Setting.duration(get(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT));
-zone = Zone.named(get(Setting.TIME_ZONE));
+    zone = Zone.named(get(Setting.TIME_ZONE));
   }
 
   public String get(Setting setting) {
@@ -59,8 +59,8 @@ zone = Zone.named(get(Setting.TIME_ZONE));
     return statementTimeout;
   }
 
-/** Returns zero for no limit. */
-public Duration idleInTransactionTimeout() {
-return idleInTransactionTimeout;
-}
+  /** Returns zero for no limit. */
+  public Duration idleInTransactionTimeout() {
+    return idleInTransactionTimeout;
+  }
 }

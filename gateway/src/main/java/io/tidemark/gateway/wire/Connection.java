@@ -1,25 +1,25 @@
 package io.tidemark.gateway.wire;
 
-import io.netty.channel.EventLoop;
-import java.net.InetSocketAddress;
-import java.util.Optional;
-import io.tidemark.plan.SessionOrder;
-import io.tidemark.plan.SessionRow;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.auth.Security;
 import io.tidemark.gateway.session.Services;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Waiter;
+import io.tidemark.plan.SessionOrder;
+import io.tidemark.plan.SessionRow;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -59,8 +59,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Conversation conversation;
   private @Nullable ShortPath shortPath;
   private @Nullable Session session;
-private @Nullable IdleWatch idleWatch;
-private long cancelKey;
+  private @Nullable IdleWatch idleWatch;
+  private long cancelKey;
   private boolean driving;
   private boolean driveAgain;
   private boolean closing;
@@ -128,7 +128,7 @@ private long cancelKey;
     if (conversation != null) {
       sessions.remove(cancelKey);
       conversation.close();
-requireNonNull(idleWatch).close();
+      requireNonNull(idleWatch).close();
     }
     in.release();
     out.release();
@@ -167,9 +167,14 @@ requireNonNull(idleWatch).close();
     return channel.eventLoop();
   }
 
-  /** Carries out an operator's order on the session's loop, and describes the session unless it has ended. */
+  /**
+   * Carries out an operator's order on the session's loop, and describes the session unless it has
+   * ended.
+   */
   Optional<SessionRow> carryOut(SessionOrder.Verb verb) {
-    if (closing || session == null || !(channel.remoteAddress() instanceof InetSocketAddress client)) {
+    if (closing
+        || session == null
+        || !(channel.remoteAddress() instanceof InetSocketAddress client)) {
       return Optional.empty();
     }
     session.activity().ranShortQuery(requireNonNull(shortPath).askedNanos());
@@ -179,7 +184,9 @@ requireNonNull(idleWatch).close();
       case CANCEL -> interrupt("user request");
       case TERMINATE -> {
         leaveShortPath();
-        refuse(new SqlException(SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
+        refuse(
+            new SqlException(
+                SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
       }
     }
     return Optional.of(row);
@@ -234,7 +241,7 @@ requireNonNull(idleWatch).close();
     }
     if (conversation != null) {
       conversation.advance();
-requireNonNull(idleWatch).observe(conversation);
+      requireNonNull(idleWatch).observe(conversation);
       if (conversation.isTerminated()) {
         close();
       } else if (retiring && conversation.isAtRest()) {

@@ -1,15 +1,15 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.types.SqlException;
-import java.util.function.Consumer;
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.types.SqlState;
 import io.netty.channel.EventLoop;
 import io.tidemark.gateway.session.Activity;
 import io.tidemark.gateway.session.Session;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a session's state up to date for operators, and ends a transaction that has been idle for
@@ -47,7 +47,10 @@ final class IdleWatch implements AutoCloseable {
       case FAILED -> Activity.State.IDLE_IN_FAILED_TRANSACTION;
       case IN_BLOCK -> Activity.State.IDLE_IN_TRANSACTION;
       // A pipeline that has written and lacks its Sync keeps an epoch too.
-      case IMPLICIT -> session.transaction().heldEpoch() == null ? Activity.State.IDLE : Activity.State.IDLE_IN_TRANSACTION;
+      case IMPLICIT ->
+          session.transaction().heldEpoch() == null
+              ? Activity.State.IDLE
+              : Activity.State.IDLE_IN_TRANSACTION;
     };
   }
 
@@ -63,7 +66,8 @@ final class IdleWatch implements AutoCloseable {
     } else {
       terminate.accept(
           new SqlException(
-              SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "terminating connection due to idle-in-transaction timeout"));
+              SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+              "terminating connection due to idle-in-transaction timeout"));
     }
   }
 

@@ -1,20 +1,20 @@
 package io.tidemark.gateway.wire;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.stream.Stream;
 import io.netty.channel.EventLoop;
-import java.util.Set;
 import io.tidemark.client.Cluster;
 import io.tidemark.plan.SessionOrder;
 import io.tidemark.plan.SessionRow;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A gateway's sessions, by the secret keys with which their clients can cancel statements. */
 public final class OpenSessions implements Cluster.Sessions {
@@ -46,17 +46,22 @@ public final class OpenSessions implements Cluster.Sessions {
     Set<Integer> pids = Set.copyOf(order.pids());
     Map<EventLoop, List<Connection>> byLoop =
         byKey.entrySet().stream()
-            .filter(session -> order.verb() == SessionOrder.Verb.LIST || pids.contains(pidOf(session.getKey())))
+            .filter(session ->
+                order.verb() == SessionOrder.Verb.LIST || pids.contains(pidOf(session.getKey())))
             .map(Map.Entry::getValue)
             .collect(Collectors.groupingBy(Connection::loop));
     return byLoop.entrySet().stream()
         .map(group ->
             CompletableFuture.supplyAsync(
-                () -> group.getValue().stream().flatMap(session -> session.carryOut(order.verb()).stream()).toList(),
+                () ->
+                    group.getValue().stream()
+                        .flatMap(session -> session.carryOut(order.verb()).stream())
+                        .toList(),
                 group.getKey()))
         .reduce(
             CompletableFuture.completedFuture(List.of()),
-            (some, more) -> some.thenCombine(more, (a, b) -> Stream.concat(a.stream(), b.stream()).toList()));
+            (some, more) ->
+                some.thenCombine(more, (a, b) -> Stream.concat(a.stream(), b.stream()).toList()));
   }
 
   void remove(long key) {

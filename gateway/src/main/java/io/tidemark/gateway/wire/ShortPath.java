@@ -213,11 +213,11 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
   }
 
   /** Returns when its latest request came, or 0. */
-long askedNanos() {
-return askedNanos;
-}
+  long askedNanos() {
+    return askedNanos;
+  }
 
-void timeOut() {
+  void timeOut() {
     connection.interrupt("statement timeout");
   }
 

@@ -1,14 +1,9 @@
 package io.tidemark.query.write;
 
 import io.tidemark.dataflow.bytes.KeyTable;
-import io.tidemark.dataflow.heap.HeapShard;
-import io.tidemark.dataflow.layout.RowDecoder;
-import io.tidemark.dataflow.layout.RowWriter;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Relation;
-import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
-import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -88,21 +83,24 @@ final class Constraints {
     // A table without a key can repeat rows, and must still have as many copies of each.
     KeyTable numbers = new KeyTable();
     int[] copies = new int[Math.toIntExact(seen.rowCount())];
-    seen.batches().forEach(rows -> {
-      int[] keyNumbers = new int[rows.size()];
-      numbers.intern(layout.keysOf(rows), keyNumbers);
-      Batch current = currentVersions(rows, stored);
-      if (!areEqual(rows, current)
-          || IntStream.range(0, rows.size()).anyMatch(row -> ++copies[keyNumbers[row]] > current.weight(row))) {
-        throw conflict();
-      }
-    });
+    seen.batches()
+        .forEach(rows -> {
+          int[] keyNumbers = new int[rows.size()];
+          numbers.intern(layout.keysOf(rows), keyNumbers);
+          Batch current = currentVersions(rows, stored);
+          if (!areEqual(rows, current)
+              || IntStream.range(0, rows.size())
+                  .anyMatch(row -> ++copies[keyNumbers[row]] > current.weight(row))) {
+            throw conflict();
+          }
+        });
   }
 
   /** Returns what is now stored under the keys of some rows, and fails if any of them is gone. */
   Batch currentVersions(Batch rows, ShardReader stored) {
     BytesVector keys = layout.keysOf(rows);
-    Batch current = layout.newDecoder(Shape.whole(table.types()).needed()).decode(keys, get(stored, keys));
+    Batch current =
+        layout.newDecoder(Shape.whole(table.types()).needed()).decode(keys, get(stored, keys));
     if (current.size() != rows.size()) {
       throw conflict();
     }
@@ -118,7 +116,8 @@ final class Constraints {
   }
 
   private static SqlException conflict() {
-    return new SqlException(SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
   }
 
   SqlException duplicateKey(Batch rows, int row) {

@@ -1,11 +1,11 @@
 package io.tidemark.query.write;
 
+import io.tidemark.query.WriteAdmission;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import org.jspecify.annotations.Nullable;
-import io.tidemark.storage.ShardReader;
-import io.tidemark.storage.KeyRange;
-import io.tidemark.storage.TableId;
-import io.tidemark.query.WriteAdmission;
 
 /** Stops a statement that reads more rows than its epoch has time for. */
 record MeteredReader(ShardReader shard, WriteAdmission admission) implements ShardReader {
@@ -26,7 +26,13 @@ record MeteredReader(ShardReader shard, WriteAdmission admission) implements Sha
   }
 
   @Override
-  public int scan(TableId table, KeyRange range, byte @Nullable [] after, int limit, BytesVector keys, BytesVector values) {
+  public int scan(
+      TableId table,
+      KeyRange range,
+      byte @Nullable [] after,
+      int limit,
+      BytesVector keys,
+      BytesVector values) {
     int before = keys.used + values.used;
     int rows = shard.scan(table, range, after, limit, keys, values);
     pay(rows, keys.used + values.used - before);

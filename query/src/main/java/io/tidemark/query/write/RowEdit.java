@@ -1,6 +1,5 @@
 package io.tidemark.query.write;
 
-import java.util.function.Supplier;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
@@ -18,6 +17,7 @@ import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.InvariantViolation;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +48,10 @@ final class RowEdit {
   }
 
   Relation.Table table() {
-return table;
-}
+    return table;
+  }
 
-/** Returns the plan of the rows that match. */
+  /** Returns the plan of the rows that match. */
   Rel matching() {
     return new Rel.Filter(Candidates.all(table), condition);
   }

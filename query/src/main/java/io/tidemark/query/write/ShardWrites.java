@@ -1,19 +1,16 @@
 package io.tidemark.query.write;
 
-import io.tidemark.query.PreparedQuery;
-import io.tidemark.query.planning.PlannedQuery;
-import java.util.function.LongConsumer;
-import java.util.concurrent.Executor;
-import io.tidemark.query.QueryMemory;
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.query.Transaction;
-import io.tidemark.query.WriteAdmission;
 import io.tidemark.dataflow.layout.RowWriter;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
+import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
+import io.tidemark.query.QueryMemory;
+import io.tidemark.query.Transaction;
+import io.tidemark.query.WriteAdmission;
+import io.tidemark.query.planning.PlannedQuery;
 import io.tidemark.query.wire.Bindings;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
@@ -29,18 +26,25 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 
 /** Runs requests that write. All that can fail is checked before anything is changed. */
 public final class ShardWrites {
   /** In place of a row count: the statement has too many rows to look at inside an epoch. */
-public static final long NEEDS_SCAN = -1;
+  public static final long NEEDS_SCAN = -1;
 
-private ShardWrites() {}
+  private ShardWrites() {}
 
   /** Works as {@link ShardRequests#write} does. */
   public static byte[] write(
-      byte[] request, Catalog catalog, ShardWriter shard, WriteAdmission admission, BiConsumer<RelationId, Batch> listener) {
+      byte[] request,
+      Catalog catalog,
+      ShardWriter shard,
+      WriteAdmission admission,
+      BiConsumer<RelationId, Batch> listener) {
     List<TableChange> changes;
     try {
       changes = changesOf(new WireReader(request), catalog, shard, admission);
@@ -48,7 +52,7 @@ private ShardWrites() {}
       return new WireWriter().writeLong(NEEDS_SCAN).toBytes();
     }
     admission.admit(demandOf(changes));
-        for (TableChange change : changes) {
+    for (TableChange change : changes) {
       new Constraints(change.table())
           .checkUnique(change.removed().batches(), change.added().batches(), shard);
     }
@@ -63,25 +67,34 @@ private ShardWrites() {}
         .toBytes();
   }
 
-  private static List<TableChange> changesOf(WireReader in, Catalog catalog, ShardReader shard, WriteAdmission admission) {
+  private static List<TableChange> changesOf(
+      WireReader in, Catalog catalog, ShardReader shard, WriteAdmission admission) {
     return switch (RequestKind.read(in)) {
-          case CHANGE_ROWS -> readChanges(in, catalog, shard);
-          case RUN_STATEMENT -> List.of(runStatement(in, catalog, new MeteredReader(shard, admission)));
-case APPLY_SCANNED -> List.of(readEdit(in, catalog, shard).bringUpToDate(TableChange.readFrom(in, catalog), shard));
-          case GET_KEYS, SCAN_PREFIXES, SCAN_PAGE, SWEEP, READ_RANGE, READ_CHANGED, BACKUP_PAGE ->
-              throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a read was sent as a write");
-        };
+      case CHANGE_ROWS -> readChanges(in, catalog, shard);
+      case RUN_STATEMENT -> List.of(runStatement(in, catalog, new MeteredReader(shard, admission)));
+      case APPLY_SCANNED ->
+          List.of(
+              readEdit(in, catalog, shard).bringUpToDate(TableChange.readFrom(in, catalog), shard));
+      case GET_KEYS, SCAN_PREFIXES, SCAN_PAGE, SWEEP, READ_RANGE, READ_CHANGED, BACKUP_PAGE ->
+          throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a read was sent as a write");
+    };
   }
 
   private static WriteAdmission.Demand demandOf(List<TableChange> changes) {
     long added = changes.stream().mapToLong(change -> change.added().byteCount()).sum();
     long removed = changes.stream().mapToLong(change -> change.removed().byteCount()).sum();
     return new WriteAdmission.Demand(
-        changes.stream().mapToLong(change -> change.added().rowCount() + change.removed().rowCount()).sum(),
+        changes.stream()
+            .mapToLong(change -> change.added().rowCount() + change.removed().rowCount())
+            .sum(),
         added + removed,
         // An UPDATE that makes a number a byte longer does not count.
-added > 2 * removed || changes.stream().anyMatch(change -> change.added().rowCount() > change.removed().rowCount()),
-        listener -> changes.forEach(change -> change.forEachBatch(rows -> listener.accept(change.table().id(), rows))));
+        added > 2 * removed
+            || changes.stream()
+                .anyMatch(change -> change.added().rowCount() > change.removed().rowCount()),
+        listener ->
+            changes.forEach(
+                change -> change.forEachBatch(rows -> listener.accept(change.table().id(), rows))));
   }
 
   private static void apply(
@@ -100,14 +113,19 @@ added > 2 * removed || changes.stream().anyMatch(change -> change.added().rowCou
 
   /** Works as {@link Transaction#scan} does. */
   public static CompletableFuture<byte[]> scannedRequest(
-      Statement.Write write, Catalog catalog, QueryContext context, Executor executor, LongConsumer memory) {
+      Statement.Write write,
+      Catalog catalog,
+      QueryContext context,
+      Executor executor,
+      LongConsumer memory) {
     return StatementRun.start(
         executor,
         run -> {
           Relation.Table table = TableChange.tableIn(catalog, write.table());
           RowEdit edit = new RowEdit(write, table, context);
           TableChange change = new TableChange(table, new WriteBudget(memory));
-          PreparedQuery matching = new PlannedQuery(edit.matching(), catalog, QueryMemory.OF_PROCESS);
+          PreparedQuery matching =
+              new PlannedQuery(edit.matching(), catalog, QueryMemory.OF_PROCESS);
           return run.drain(matching, context, rows -> edit.apply(rows, change))
               .thenApply(_ -> {
                 WireWriter out = beginWith(RequestKind.APPLY_SCANNED, write, context);
@@ -117,7 +135,8 @@ added > 2 * removed || changes.stream().anyMatch(change -> change.added().rowCou
         });
   }
 
-  private static WireWriter beginWith(RequestKind kind, Statement.Write write, QueryContext context) {
+  private static WireWriter beginWith(
+      RequestKind kind, Statement.Write write, QueryContext context) {
     return kind.begin()
         .writeBytes(Codec.encode(write))
         .writeBytes(Bindings.encode(RowEdit.parametersOf(write), context));

@@ -25,9 +25,10 @@ public final class SessionFunctions {
               "set_config",
               new Signature(List.of(SqlType.TEXT, SqlType.TEXT, SqlType.BOOLEAN), SqlType.TEXT)),
           Map.entry("pg_backend_pid", new Signature(List.of(), SqlType.INTEGER)),
- Map.entry("pg_cancel_backend", new Signature(List.of(SqlType.INTEGER), SqlType.BOOLEAN)),
- Map.entry("pg_terminate_backend", new Signature(List.of(SqlType.INTEGER), SqlType.BOOLEAN)),
- Map.entry("pin_epoch", new Signature(List.of(), SqlType.BIGINT)),
+          Map.entry("pg_cancel_backend", new Signature(List.of(SqlType.INTEGER), SqlType.BOOLEAN)),
+          Map.entry(
+              "pg_terminate_backend", new Signature(List.of(SqlType.INTEGER), SqlType.BOOLEAN)),
+          Map.entry("pin_epoch", new Signature(List.of(), SqlType.BIGINT)),
           Map.entry("release_epoch", new Signature(List.of(SqlType.BIGINT), SqlType.BOOLEAN)),
           Map.entry(
               "wait_for_offset",

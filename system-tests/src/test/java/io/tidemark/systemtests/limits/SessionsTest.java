@@ -1,23 +1,26 @@
 package io.tidemark.systemtests.limits;
 
-import java.sql.SQLException;
-import java.nio.file.Path;
-import org.junit.jupiter.api.BeforeAll;
+import static io.tidemark.systemtests.limits.Bystander.assertFails;
+import static io.tidemark.systemtests.limits.Bystander.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.testkit.FreePorts;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AfterAll;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import java.sql.DriverManager;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.tidemark.systemtests.limits.Bystander.run;
-import static io.tidemark.systemtests.limits.Bystander.assertFails;
-import java.sql.Connection;
-import java.util.concurrent.FutureTask;
 
-/** Operators see and end the sessions of every gateway, and no client holds old rows without limit. */
+/**
+ * Operators see and end the sessions of every gateway, and no client holds old rows without limit.
+ */
 @Timeout(120)
 class SessionsTest {
   @TempDir static Path dir;
@@ -39,15 +42,23 @@ class SessionsTest {
       String pid = run(idle, "SELECT pg_backend_pid()");
       run(idle, "BEGIN");
       run(idle, "SELECT n FROM bystander");
-      assertThat(small.run(
-              """
-              SELECT concat_ws('|', state, query, usename, backend_xmin > 0, backend_start < xact_start, xact_start <= query_start)
-              FROM pg_stat_activity WHERE pid =\s""" + pid))
+      assertThat(
+              small.run(
+                  """
+                  SELECT concat_ws('|', state, query, usename, backend_xmin > 0, backend_start < xact_start, xact_start <= query_start)
+                  FROM pg_stat_activity WHERE pid =\s\
+                  """
+                      + pid))
           .isEqualTo("idle in transaction|SELECT n FROM bystander|tidemark|t|t|t");
-      assertThat(small.run("SELECT gateway FROM tidemark.sessions WHERE pid = " + pid)).isEqualTo("node3");
-      assertThat(small.run("SELECT state FROM pg_stat_activity WHERE pid = pg_backend_pid()")).isEqualTo("active");
+      assertThat(small.run("SELECT gateway FROM tidemark.sessions WHERE pid = " + pid))
+          .isEqualTo("node3");
+      assertThat(small.run("SELECT state FROM pg_stat_activity WHERE pid = pg_backend_pid()"))
+          .isEqualTo("active");
 
-      assertThat(small.run("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE state = 'idle in transaction' AND pid = " + pid))
+      assertThat(
+              small.run(
+                  "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE state = 'idle in transaction' AND pid = "
+                      + pid))
           .isEqualTo("t");
       assertFails(idle, "COMMIT", "57P01", "administrator command");
       assertThat(small.run("SELECT pg_terminate_backend(%s)".formatted(pid))).isEqualTo("f");
@@ -56,11 +67,17 @@ class SessionsTest {
 
   @Test
   void aStatementOnAnotherGatewayIsCancelled() throws Exception {
-    small.run("CREATE SOURCE unread (n int) WITH (connector = 'kafka', brokers = '127.0.0.1:%d', topic = 't', format = 'json')".formatted(FreePorts.range(1)));
+    small.run(
+        "CREATE SOURCE unread (n int) WITH (connector = 'kafka', brokers = '127.0.0.1:%d', topic = 't', format = 'json')"
+            .formatted(FreePorts.range(1)));
     try (Connection waiting = small.cluster.connect(2)) {
       String pid = run(waiting, "SELECT pg_backend_pid()");
       FutureTask<Boolean> cancelled =
-          new FutureTask<>(() -> assertFails(waiting, "SELECT wait_for_offset('unread', 0, 0)", "57014", "user request"), true);
+          new FutureTask<>(
+              () ->
+                  assertFails(
+                      waiting, "SELECT wait_for_offset('unread', 0, 0)", "57014", "user request"),
+              true);
       Thread.ofPlatform().start(cancelled);
       while (!small.run("SELECT state FROM pg_stat_activity WHERE pid = " + pid).equals("active")) {
         Thread.sleep(20);
@@ -76,10 +93,14 @@ class SessionsTest {
     try (Connection other = small.cluster.connect(1)) {
       String pid = run(other, "SELECT pg_backend_pid()");
       run(other, "CREATE USER reader PASSWORD 'a long way round'");
-      assertThat(small.run("SELECT query FROM pg_stat_activity WHERE pid = " + pid)).startsWith("<hidden");
-      try (Connection reader = DriverManager.getConnection(small.cluster.jdbcUrl(0).replace("user=tidemark", "user=reader"))) {
+      assertThat(small.run("SELECT query FROM pg_stat_activity WHERE pid = " + pid))
+          .startsWith("<hidden");
+      try (Connection reader =
+          DriverManager.getConnection(
+              small.cluster.jdbcUrl(0).replace("user=tidemark", "user=reader"))) {
         assertFails(reader, "SELECT query FROM pg_stat_activity", "42501", "only administrators");
-        assertFails(reader, "SELECT pg_terminate_backend(%s)".formatted(pid), "42501", "may only read");
+        assertFails(
+            reader, "SELECT pg_terminate_backend(%s)".formatted(pid), "42501", "may only read");
       }
     }
   }

@@ -38,9 +38,9 @@ final class IntervalText {
           TimeField.SECOND);
 
   /** Reading a number takes the square of its length. PostgreSQL stops earlier. */
-private static final int MAX_LENGTH = 1000;
+  private static final int MAX_LENGTH = 1000;
 
-private final String text;
+  private final String text;
   private final Set<TimeField> seen = EnumSet.noneOf(TimeField.class);
   private long months;
   private long days;

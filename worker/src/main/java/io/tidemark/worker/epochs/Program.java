@@ -1,12 +1,12 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.types.Batch;
-import io.tidemark.storage.ShardWriter;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.DataflowPlan;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.EpochPlan;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,7 +20,7 @@ final class Program {
   // A lane reads the next epoch's events between the stages of this one, so it needs one of each.
   private final @Nullable Dataflow[] forSources;
   private final @Nullable Dataflow[] forStages;
-private final @Nullable Dataflow[] forTrials = new Dataflow[1];
+  private final @Nullable Dataflow[] forTrials = new Dataflow[1];
 
   Program(Catalog catalog, int shards, int lanes) {
     this.catalog = catalog;

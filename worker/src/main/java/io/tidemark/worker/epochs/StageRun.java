@@ -83,10 +83,11 @@ final class StageRun {
         writes.run(
             epoch.program.catalog(),
             shard.writer(),
- new WriteRoom(
-     epoch.plan.eventBudget() == 0,
-     () -> context.store().usage().pressure(),
-     (table, changes) -> epoch.program.measure(table, changes, shard.writer(), epochContext)),
+            new WriteRoom(
+                epoch.plan.eventBudget() == 0,
+                () -> context.store().usage().pressure(),
+                (table, changes) ->
+                    epoch.program.measure(table, changes, shard.writer(), epochContext)),
             (table, changes) ->
                 dataflow.tableChanged(table, changes, shard.writer(), epochContext));
       }

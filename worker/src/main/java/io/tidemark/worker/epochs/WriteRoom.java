@@ -1,16 +1,17 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.query.WriteAdmission;
 import io.tidemark.types.Batch;
-import io.tidemark.types.SqlState;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
-import io.tidemark.query.WriteAdmission;
+import io.tidemark.types.SqlState;
 import java.util.function.DoubleSupplier;
 import java.util.function.ToLongBiFunction;
 
 /**
- * The time and memory that one epoch has for users' writes. A write costs its own rows, and the rows
- * that it makes its table's indexes and views send on. It belongs to the lane that runs the writes.
+ * The time and memory that one epoch has for users' writes. A write costs its own rows, and the
+ * rows that it makes its table's indexes and views send on. It belongs to the lane that runs the
+ * writes.
  */
 final class WriteRoom {
   /** More takes longer than a second, or does not fit beside the copies that are made of it. */
@@ -18,8 +19,10 @@ final class WriteRoom {
 
   private static final int EXTRA_BYTES_PER_ROW = 16;
 
-/** A row for a view is also sent, unpacked and sorted before it becomes a delta as a table's does. */
-private static final int VIEW_WEIGHT = 3;
+  /**
+   * A row for a view is also sent, unpacked and sorted before it becomes a delta as a table's does.
+   */
+  private static final int VIEW_WEIGHT = 3;
 
   /** A write with no more than this is never put off, and its views' cost is not measured. */
   private static final int FEW_ROWS = 256;
@@ -53,7 +56,10 @@ private static final int VIEW_WEIGHT = 3;
    *
    * @param viewBytes returns how much some changes of a table would make its views send
    */
-  WriteRoom(boolean diskFull, DoubleSupplier memoryPressure, ToLongBiFunction<RelationId, Batch> viewBytes) {
+  WriteRoom(
+      boolean diskFull,
+      DoubleSupplier memoryPressure,
+      ToLongBiFunction<RelationId, Batch> viewBytes) {
     this.diskFull = diskFull;
     this.memoryPressure = memoryPressure;
     this.viewBytes = viewBytes;
@@ -80,16 +86,20 @@ private static final int VIEW_WEIGHT = 3;
     public void admit(Demand demand) {
       if (diskFull && demand.grows()) {
         throw new SqlException(
-            SqlState.INSUFFICIENT_RESOURCES, "a worker's disk is full, so tables cannot grow; DELETE and DROP still work");
+            SqlState.INSUFFICIENT_RESOURCES,
+            "a worker's disk is full, so tables cannot grow; DELETE and DROP still work");
       }
       if (demand.rows() <= FEW_ROWS && demand.bytes() <= FEW_BYTES) {
         return;
       }
-      if (usedBytes > MAX_BYTES / 8 || (demand.grows() && memoryPressure.getAsDouble() > HIGH_PRESSURE)) {
+      if (usedBytes > MAX_BYTES / 8
+          || (demand.grows() && memoryPressure.getAsDouble() > HIGH_PRESSURE)) {
         throw new Postponed();
       }
       take(demand.bytes() + EXTRA_BYTES_PER_ROW * demand.rows());
-      demand.changes().accept((table, rows) -> take(VIEW_WEIGHT * viewBytes.applyAsLong(table, rows)));
+      demand
+          .changes()
+          .accept((table, rows) -> take(VIEW_WEIGHT * viewBytes.applyAsLong(table, rows)));
     }
 
     private void take(long moreBytes) {

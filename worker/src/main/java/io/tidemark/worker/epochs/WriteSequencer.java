@@ -1,6 +1,5 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.types.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
@@ -21,6 +20,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,10 +41,11 @@ final class WriteSequencer {
   /** Relation 0 is no relation of any catalog. The table maps a client to its {@link Receipts}. */
   private static final TableId RECEIPTS = new TableId(new RelationId(0), 0, false);
 
-  private static final long MAX_QUEUED_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
+  private static final long MAX_QUEUED_BYTES =
+      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
 
-/** Writes up to this size may queue further, so that a large one does not shut them out. */
-private static final int SMALL_WRITE_BYTES = 64 << 10;
+  /** Writes up to this size may queue further, so that a large one does not shut them out. */
+  private static final int SMALL_WRITE_BYTES = 64 << 10;
 
   private final Network network;
   private final ShardRequests requests;
@@ -68,7 +69,7 @@ private static final int SMALL_WRITE_BYTES = 64 << 10;
   void offer(NodeId gateway, Write write) {
     Queued queued = new Queued(gateway, write);
     long room = MAX_QUEUED_BYTES * (write.request().length <= SMALL_WRITE_BYTES ? 4 : 1);
- if (queuedBytes < room && unanswered.add(queued.key())) {
+    if (queuedBytes < room && unanswered.add(queued.key())) {
       queue.add(queued);
       queuedBytes += write.request().length;
     }
@@ -115,16 +116,18 @@ private static final int SMALL_WRITE_BYTES = 64 << 10;
     }
 
     /** Runs the writes, on the lane that has the shard. */
-    void run(Catalog catalog, ShardWriter shard, WriteRoom room, BiConsumer<RelationId, Batch> changes) {
+    void run(
+        Catalog catalog, ShardWriter shard, WriteRoom room, BiConsumer<RelationId, Batch> changes) {
       for (Queued queued : writes) {
         RequestId id = queued.write.id();
         Receipts known = receipts.computeIfAbsent(id.client(), client -> load(shard, client));
         if (known.isNew(id)) {
           try {
- receipts.put(id.client(), known.with(id, execute(queued.write, catalog, shard, room, changes)));
- } catch (WriteRoom.Postponed _) {
- // Without a receipt it gets no answer, and comes again.
- }
+            receipts.put(
+                id.client(), known.with(id, execute(queued.write, catalog, shard, room, changes)));
+          } catch (WriteRoom.Postponed _) {
+            // Without a receipt it gets no answer, and comes again.
+          }
         }
       }
       receipts.forEach(
@@ -132,13 +135,19 @@ private static final int SMALL_WRITE_BYTES = 64 << 10;
     }
 
     private Outcome execute(
-        Write write, Catalog catalog, ShardWriter shard, WriteRoom room, BiConsumer<RelationId, Batch> changes) {
+        Write write,
+        Catalog catalog,
+        ShardWriter shard,
+        WriteRoom room,
+        BiConsumer<RelationId, Batch> changes) {
       if (write.isWithdrawal()) {
         return new Outcome.Failed(
-            SqlState.CANNOT_CONNECT_NOW, "the node that was applying this large write has failed; the write had no effect");
+            SqlState.CANNOT_CONNECT_NOW,
+            "the node that was applying this large write has failed; the write had no effect");
       }
       try {
-        return new Outcome.Done(requests.write(write.request(), catalog, shard, room.forNextWrite(), changes));
+        return new Outcome.Done(
+            requests.write(write.request(), catalog, shard, room.forNextWrite(), changes));
       } catch (SqlException e) {
         return Outcome.Failed.of(e);
       }

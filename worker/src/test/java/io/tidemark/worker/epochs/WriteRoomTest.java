@@ -1,11 +1,12 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.types.SqlState;
-import io.tidemark.types.SqlException;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tidemark.query.WriteAdmission;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import org.junit.jupiter.api.Test;
 
 class WriteRoomTest {
   private static final int MEGABYTE = 1 << 20;
@@ -14,7 +15,9 @@ class WriteRoomTest {
   void aFullDiskRefusesOnlyWritesThatGrowTables() {
     WriteRoom room = new WriteRoom(true, () -> 0, (_, _) -> 0);
     assertThatThrownBy(() -> room.forNextWrite().admit(demand(10, true)))
-        .isInstanceOfSatisfying(SqlException.class, e -> assertThat(e.state()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES));
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            e -> assertThat(e.state()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES));
     room.forNextWrite().admit(demand(MEGABYTE, false));
   }
 
@@ -22,7 +25,8 @@ class WriteRoomTest {
   void aSecondLargeWriteWaitsForTheNextEpochButASmallOneDoesNot() {
     WriteRoom room = new WriteRoom(false, () -> 0, (_, _) -> 0);
     room.forNextWrite().admit(demand(16 * MEGABYTE, true));
-    assertThatThrownBy(() -> room.forNextWrite().admit(demand(MEGABYTE, true))).isInstanceOf(WriteRoom.Postponed.class);
+    assertThatThrownBy(() -> room.forNextWrite().admit(demand(MEGABYTE, true)))
+        .isInstanceOf(WriteRoom.Postponed.class);
     room.forNextWrite().admit(demand(100, true));
   }
 
