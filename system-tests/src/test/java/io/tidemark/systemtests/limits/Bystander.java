@@ -71,13 +71,16 @@ final class Bystander implements AutoCloseable {
 
   /** Checks that no node has died and the view has not stalled since the last check. */
   void assertUnharmed(String input) throws InterruptedException {
+    assertNotStalled(input);
+    assertThat(cluster.status()).allMatch(node -> node.pid().isPresent(), "is alive after " + input);
+  }
+
+  void assertNotStalled(String input) throws InterruptedException {
     for (long before = rounds.get(); rounds.get() < before + 2 && failure == null; ) {
       Thread.sleep(20);
     }
     Duration longest = Duration.ofNanos(longestNanos.getAndSet(0));
     System.out.printf("%s: the bystander waited at most %d ms%n", input, longest.toMillis());
-    assertThat(cluster.status())
-        .allMatch(node -> node.pid().isPresent(), "is alive after " + input);
     assertThat((Throwable) failure).as(input).isNull();
     assertThat(longest).as(input).isLessThan(STALL);
   }
