@@ -28,7 +28,8 @@ incarnation after a second. It now tells the leader at once, and two rollbacks h
 Resuming is a replacement with the view's own text. Going on from the suspended state would need the changes that it missed, which
 tables do not keep.
 
-A view that exhausts the heap is not caught. The JVM exits at the first `OutOfMemoryError`, and that stays so: one thrown inside the
+A view that asks for one huge array is refused it if the heap is short (`HeapGuard`), and so fails before it can kill its node. One that
+fills the heap in small pieces is not caught. The JVM exits at the first `OutOfMemoryError`, and that stays so: one thrown inside the
 store could leave a shard that cannot be undone. A file that names the view at work would survive the exit, but would also blame
 the busiest view for every `kill -9`, and wrongly suspending the main job is worse than the fault.
 

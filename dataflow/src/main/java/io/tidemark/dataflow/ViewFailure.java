@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.storage.StorageFailure;
+import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 
@@ -41,7 +42,7 @@ public final class ViewFailure extends RuntimeException {
   private static String reasonFor(Throwable cause) {
     String reason =
         switch (cause) {
-          case SqlException known -> known.getMessage();
+          case SqlException _, HeapGuard.Exhausted _ -> String.valueOf(cause.getMessage());
           case ArithmeticException _ ->
               "a count of its rows is out of range (" + cause.getMessage() + ")";
           default -> "internal error (" + cause + ")";

@@ -44,7 +44,10 @@ public final class BytesVector extends Vector {
             SqlState.PROGRAM_LIMIT_EXCEEDED,
             "the strings of one batch of rows take more than %d MB".formatted(maxBytes >> 20));
       }
-      data = Arrays.copyOf(data, Math.max(Math.addExact(used, count), data.length * 2));
+      data =
+          Arrays.copyOf(
+              data,
+              HeapGuard.admit(Math.max(Math.addExact(used, count), data.length * 2), Byte.BYTES));
     }
   }
 

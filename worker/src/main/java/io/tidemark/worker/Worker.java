@@ -26,6 +26,7 @@ import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.Store;
 import io.tidemark.storage.Stores;
 import io.tidemark.storage.TableDirectory;
+import io.tidemark.types.HeapGuard;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import io.tidemark.worker.copies.Copies;
@@ -124,6 +125,7 @@ public final class Worker {
   public static Worker start(Platform platform, Settings settings, Connectors connectors) {
     Worker worker = new Worker(platform, settings, connectors);
     worker.listen();
+    worker.lanes.forEach(lane -> lane.loop().execute(HeapGuard::guardThisThread));
     worker.keeper.open();
     platform.offerProbe(worker.control, worker::obstacle);
     worker.control.execute(() -> worker.ticker.within(TICK));

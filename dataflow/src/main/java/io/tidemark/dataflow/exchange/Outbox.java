@@ -5,6 +5,7 @@ import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Varint;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.HeapGuard;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -171,7 +172,7 @@ public final class Outbox {
     byte[][] contents = new byte[shardCount][];
     for (int shard = 0; shard < shardCount; shard++) {
       if (parcelBytes[shard] > 0) {
-        contents[shard] = new byte[parcelBytes[shard]];
+        contents[shard] = new byte[HeapGuard.admit(parcelBytes[shard], Byte.BYTES)];
         packed.add(new Dataflow.Parcel(stage, shard, contents[shard]));
       }
     }

@@ -72,7 +72,8 @@ final class Bystander implements AutoCloseable {
   /** Checks that no node has died and the view has not stalled since the last check. */
   void assertUnharmed(String input) throws InterruptedException {
     assertNotStalled(input);
-    assertThat(cluster.status()).allMatch(node -> node.pid().isPresent(), "is alive after " + input);
+    assertThat(cluster.status())
+        .allMatch(node -> node.pid().isPresent(), "is alive after " + input);
   }
 
   void assertNotStalled(String input) throws InterruptedException {

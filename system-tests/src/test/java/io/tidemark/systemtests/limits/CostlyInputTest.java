@@ -1,26 +1,27 @@
 package io.tidemark.systemtests.limits;
 
-import java.util.ArrayList;
-import java.util.Map;
-import org.junit.jupiter.api.Timeout;
-import java.util.stream.LongStream;
-import java.util.Random;
-import org.junit.jupiter.api.BeforeAll;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.Collections;
-import java.nio.file.Path;
-import java.util.List;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.apache.kafka.common.serialization.StringSerializer;
+
 import io.tidemark.testkit.KafkaBroker;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Throws large values, skew, ties and mass expiry at views on small nodes. */
 @Timeout(900)
@@ -29,7 +30,8 @@ class CostlyInputTest {
   private static final int SEEDS = Integer.getInteger("seeds", 3);
 
   /** Too large, too busy, suspended, still working off a burst, and out of range. */
-  private static final Set<String> CLEAR_ERRORS = Set.of("54000", "53000", "55000", "57P03", "22003");
+  private static final Set<String> CLEAR_ERRORS =
+      Set.of("54000", "53000", "55000", "57P03", "22003");
 
   private static final List<String> VIEWS =
       List.of(
@@ -73,12 +75,16 @@ class CostlyInputTest {
     Random random = new Random(seed);
     List<String> steps = new ArrayList<>();
     small.run("DROP TABLE IF EXISTS t CASCADE");
-    small.run("CREATE TABLE t (id int PRIMARY KEY, k int, n int, price numeric, note text, pattern text, until timestamptz)");
+    small.run(
+        "CREATE TABLE t (id int PRIMARY KEY, k int, n int, price numeric, note text, pattern text, until timestamptz)");
     List<String> views = new ArrayList<>();
     int rows = 0;
     for (int step = 0; step < 7; step++) {
       if (step < 2 || step == 5) {
-        String create = "CREATE MATERIALIZED VIEW v%d WITH (on_error = '%s') AS %s".formatted(step, oneOf(random, "fail", "skip"), VIEWS.get(random.nextInt(VIEWS.size())));
+        String create =
+            "CREATE MATERIALIZED VIEW v%d WITH (on_error = '%s') AS %s"
+                .formatted(
+                    step, oneOf(random, "fail", "skip"), VIEWS.get(random.nextInt(VIEWS.size())));
         if (attempt(create, seed, steps)) {
           views.add("v" + step);
         }
@@ -101,21 +107,30 @@ class CostlyInputTest {
   void costlyEventsFailAsRowsOrAreRejected(@TempDir Path brokerDir) throws Exception {
     try (KafkaBroker kafka = KafkaBroker.start(brokerDir);
         KafkaProducer<String, String> producer =
-            new KafkaProducer<>(Map.of("bootstrap.servers", kafka.address()), new StringSerializer(), new StringSerializer())) {
+            new KafkaProducer<>(
+                Map.of("bootstrap.servers", kafka.address()),
+                new StringSerializer(),
+                new StringSerializer())) {
       kafka.createTopic("reviews", 1);
       small.run(
           """
           CREATE SOURCE reviews (stars int, price numeric(12, 2), tip numeric, note text, pattern text)
-          WITH (connector = 'kafka', topic = 'reviews', brokers = '%s', format = 'json')"""
+          WITH (connector = 'kafka', topic = 'reviews', brokers = '%s', format = 'json')\
+          """
               .formatted(kafka.address()));
-      small.run("CREATE MATERIALIZED VIEW bars WITH (on_error = 'skip') AS SELECT repeat('*', stars) AS bar FROM reviews");
-      small.run("CREATE MATERIALIZED VIEW sums AS SELECT sum(price) AS price, sum(tip) AS tip FROM reviews");
-      small.run("CREATE MATERIALIZED VIEW hits AS SELECT count(*) FROM reviews WHERE note LIKE pattern");
+      small.run(
+          "CREATE MATERIALIZED VIEW bars WITH (on_error = 'skip') AS SELECT repeat('*', stars) AS bar FROM reviews");
+      small.run(
+          "CREATE MATERIALIZED VIEW sums AS SELECT sum(price) AS price, sum(tip) AS tip FROM reviews");
+      small.run(
+          "CREATE MATERIALIZED VIEW hits AS SELECT count(*) FROM reviews WHERE note LIKE pattern");
       List<String> events = new ArrayList<>(Collections.nCopies(5, "{\"stars\":15000000}"));
       events.addAll(Collections.nCopies(5000, "{\"price\":9e131000}"));
       events.addAll(Collections.nCopies(5000, "{\"tip\":9e131000}"));
       events.addAll(Collections.nCopies(10_000, "{\"stars\":8000}"));
-      events.add("{\"note\":\"%s\",\"pattern\":\"%%%sb\"}".formatted("a".repeat(500_000), "a".repeat(200_000)));
+      events.add(
+          "{\"note\":\"%s\",\"pattern\":\"%%%sb\"}"
+              .formatted("a".repeat(500_000), "a".repeat(200_000)));
       events.add("{\"stars\":3,\"price\":1.5,\"tip\":2e1}");
       events.forEach(event -> {
         var _ = producer.send(new ProducerRecord<>("reviews", event));
@@ -124,7 +139,10 @@ class CostlyInputTest {
 
       assertThat(small.run("SELECT price + tip FROM sums")).isEqualTo("21.50");
       assertThat(small.run("SELECT count(*) FROM tidemark.rejected_events")).isEqualTo("10000");
-      assertThat(small.run("SELECT count(*) FROM tidemark.skipped_rows WHERE sqlstate = '54000' AND view = 'bars'")).isEqualTo("5");
+      assertThat(
+              small.run(
+                  "SELECT count(*) FROM tidemark.skipped_rows WHERE sqlstate = '54000' AND view = 'bars'"))
+          .isEqualTo("5");
       small.assertFails("SELECT * FROM hits", "54000", "take too long to match");
       small.run("DROP SOURCE reviews CASCADE");
       small.assertUnharmed("costly events");
@@ -140,13 +158,18 @@ class CostlyInputTest {
             oneOf(random, "i % 5", "8000", "15000000"),
             oneOf(random, "i * 0.01", "1e1900", "CASE WHEN i < 5 THEN 9e131000 ELSE 1 END"),
             noteLength,
-            oneOf(random, "'a%'", "'%' || repeat('a', " + noteLength / 2 + ") || 'b'", "repeat('a?', 100) || 'b'"),
+            oneOf(
+                random,
+                "'a%'",
+                "'%' || repeat('a', " + noteLength / 2 + ") || 'b'",
+                "repeat('a?', 100) || 'b'"),
             oneOf(random, "1 s", "3 s", "1 day"),
             count);
   }
 
   /** Deletes in smaller and smaller parts, as the error for a large transaction asks. */
-  private static void deleteAll(int after, int last, long seed, List<String> steps) throws Exception {
+  private static void deleteAll(int after, int last, long seed, List<String> steps)
+      throws Exception {
     if (!attempt("DELETE FROM t WHERE id > %d AND id <= %d".formatted(after, last), seed, steps)) {
       assertThat(last - after).as("%s", steps).isGreaterThan(1);
       deleteAll(after, (after + last) / 2, seed, steps);
@@ -155,7 +178,8 @@ class CostlyInputTest {
   }
 
   /** Each row must have been taken back just as it was counted, whether it failed or not. */
-  private static void assertEmptyOrStopped(String view, List<String> steps) throws InterruptedException {
+  private static void assertEmptyOrStopped(String view, List<String> steps)
+      throws InterruptedException {
     while (true) {
       try {
         assertThat(small.run("SELECT count(*) FROM " + view)).as("%s", steps).isEqualTo("0");

@@ -70,6 +70,19 @@ class FailingViewsTest {
   }
 
   @Test
+  void aViewThatWouldExhaustTheHeapIsSuspended() throws SQLException {
+    small.run("CREATE TABLE documents (id int, body text)");
+    small.run("CREATE TABLE readers (id int, document int)");
+    small.run("INSERT INTO documents VALUES (1, repeat('a', 4000000))");
+    small.run(
+        "CREATE MATERIALIZED VIEW copies AS SELECT r.id, d.body || r.id AS body FROM readers r JOIN documents d ON d.id = r.document");
+    small.run("INSERT INTO readers SELECT n, 1 FROM generate_series(1, 5000) n");
+    assertThat(small.run("SELECT count(*) FROM readers")).isEqualTo("5000");
+    small.assertFails("SELECT id FROM copies", "55000", "has no room for");
+    small.run("DROP MATERIALIZED VIEW copies");
+  }
+
+  @Test
   void aSuspendedViewCanBeReplacedOrDropped() throws SQLException {
     small.run("CREATE TABLE skewed (k int)");
     small.run("CREATE MATERIALIZED VIEW one AS " + FIVE_WAY_JOIN.formatted("skewed"));

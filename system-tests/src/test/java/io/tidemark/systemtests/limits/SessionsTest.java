@@ -46,7 +46,9 @@ class SessionsTest {
               small.run(
                   """
                   SELECT concat_ws('|', state, query, usename, backend_xmin > 0, backend_start < xact_start, xact_start <= query_start)
-                  FROM pg_stat_activity WHERE pid = %s""".formatted(pid)))
+                  FROM pg_stat_activity WHERE pid = %s\
+                  """
+                      .formatted(pid)))
           .isEqualTo("idle in transaction|SELECT n FROM bystander|tidemark|t|t|t");
       assertThat(small.run("SELECT gateway FROM tidemark.sessions WHERE pid = " + pid))
           .isEqualTo("node3");
