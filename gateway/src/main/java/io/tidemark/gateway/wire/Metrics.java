@@ -5,7 +5,7 @@ import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.Histogram;
 
 /** What this process's gateway counts for Prometheus. */
-final class Metrics {
+public final class Metrics {
   static final Gauge SESSIONS =
       Gauge.builder()
           .name("tidemark_sessions")
@@ -31,4 +31,11 @@ final class Metrics {
           .register();
 
   private Metrics() {}
+
+  /** Forgets what earlier gateways of this process have counted. */
+  public static void reset() {
+    SESSIONS.clear();
+    ERRORS.clear();
+    REQUESTS.clear();
+  }
 }

@@ -107,6 +107,11 @@ final class ClusterCommand {
         description = "How long to wait for SQL. Default: ${DEFAULT-VALUE}.")
     int timeoutSeconds = 120;
 
+    @Option(
+        names = "--no-warm-up",
+        description = "Has a new cluster ready sooner, and slower in its first minute of load.")
+    boolean noWarmUp;
+
     @Mixin HostsOptions hosts = new HostsOptions();
 
     @Override
@@ -114,6 +119,7 @@ final class ClusterCommand {
       ClusterFolder folder = where.folder();
       try (Closeable _ = folder.lock()) {
         ClusterDescription cluster;
+        boolean isNew = !folder.holdsCluster() && (hosts.create || !hosts.areGiven());
         if (folder.holdsCluster()) {
           if (restore != null || hosts.create) {
             throw new CommandFailure(
@@ -135,7 +141,7 @@ final class ClusterCommand {
           folder.create(
               cluster, () -> backup.ifPresent(found -> cluster.restore(found, where.dir)));
         }
-        folder.startMissingNodes(Duration.ofSeconds(timeoutSeconds));
+        folder.startMissingNodes(Duration.ofSeconds(timeoutSeconds), isNew && !noWarmUp);
         new Changes(folder, Duration.ofSeconds(timeoutSeconds))
             .resize(Objects.requireNonNullElse(nodes, cluster.nodes()));
         System.out.println("The cluster is up. Connect with: " + cluster.psqlCommand());

@@ -10,7 +10,9 @@ import io.tidemark.server.local.ClusterFolder;
 import io.tidemark.server.local.CommandFailure;
 import io.tidemark.server.node.Node;
 import io.tidemark.server.node.NodeConfig;
+import io.tidemark.server.warmup.WarmUp;
 import io.tidemark.types.NodeId;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.Map;
@@ -133,6 +135,14 @@ final class NodeCommand implements Callable<Integer> {
   boolean createCluster;
 
   @Option(
+      names = "--warm-up",
+      negatable = true,
+      description =
+          "Runs made-up work first, so that the node meets its load with compiled code. Default:"
+              + " with --create-cluster.")
+  @Nullable Boolean warmUp;
+
+  @Option(
       names = "--restore",
       paramLabel = "DIR",
       description =
@@ -188,7 +198,7 @@ final class NodeCommand implements Callable<Integer> {
     return 0;
   }
 
-  Node start() {
+  private Node start() throws IOException {
     NodeConfig config = config();
     if (credentials == null) {
       Stream.of(listen, sql, http).filter(Objects::nonNull).forEach(NodeCommand::checkIsLoopback);
@@ -201,6 +211,10 @@ final class NodeCommand implements Callable<Integer> {
     }
     if (createCluster) {
       Node.format(config);
+    }
+    WarmUp.cleanUp(config);
+    if (Objects.requireNonNullElse(warmUp, createCluster)) {
+      WarmUp.run(config);
     }
     return Node.start(config, Optional.ofNullable(http).map(HostAndPort::resolve));
   }

@@ -104,6 +104,12 @@ public final class ClusterFolder {
 
   /** Starts the nodes that are not running, and returns once each of them serves SQL. */
   public void startMissingNodes(Duration timeout) throws IOException, InterruptedException {
+    startMissingNodes(timeout, false);
+  }
+
+  /** Starts them with or without a warm-up, which delays whoever waits for them. */
+  public void startMissingNodes(Duration timeout, boolean warmUp)
+      throws IOException, InterruptedException {
     List<NodeProcess> missing =
         nodes(description()).stream().filter(node -> node.running().isEmpty()).toList();
     for (NodeProcess node : missing) {
@@ -119,7 +125,7 @@ public final class ClusterFolder {
     }
     try (NodeSession session = new NodeSession(root)) {
       for (NodeProcess node : missing) {
-        session.start(node);
+        session.start(node, warmUp);
       }
       Readiness.await(session, missing, timeout);
     }

@@ -88,7 +88,7 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
     }
   }
 
-  List<String> command() {
+  List<String> command(boolean warmUp) {
     List<String> command = new ArrayList<>();
     if (config.roles().equals(Set.of(Role.WORKER))) {
       // Among hundreds of equals, the coordinators would miss their heartbeats.
@@ -98,6 +98,9 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
     command.add("node");
     command.addAll(identity());
     command.addAll(settings());
+    if (warmUp) {
+      command.add("--warm-up");
+    }
     if (servesSql()) {
       command.add("--http=" + host() + ":" + (peerPort + 1));
     }

@@ -40,7 +40,7 @@ final class NodeSession implements AutoCloseable {
     script.write("umask 077\n");
   }
 
-  void start(NodeProcess node) throws IOException {
+  void start(NodeProcess node, boolean warmUp) throws IOException {
     SystemDisk.createDurably(node.logFolder());
     SystemDisk.hideContents(node.logFolder());
     Files.createDirectories(node.pidFile().getParent());
@@ -48,7 +48,7 @@ final class NodeSession implements AutoCloseable {
     script.write(
         "(%s </dev/null >>%s 2>&1 & echo %s $!; wait $!; echo %s $?) &\n"
             .formatted(
-                node.command().stream().map(NodeSession::quoted).collect(joining(" ")),
+                node.command(warmUp).stream().map(NodeSession::quoted).collect(joining(" ")),
                 quoted(node.logFile().toString()),
                 quoted(pid),
                 quoted(node.config().name() + ".exit")));

@@ -1,0 +1,183 @@
+package io.tidemark.server.warmup;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.io.Resources;
+import io.tidemark.protocol.Role;
+import io.tidemark.server.credentials.Credentials;
+import io.tidemark.server.node.Node;
+import io.tidemark.server.node.NodeConfig;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.SqlState;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A small cluster inside this process, on loopback, that is thrown away with its folder. */
+public final class ScratchCluster implements AutoCloseable {
+  /** The ids of each kind in the made-up events run from 1 to this. */
+  static final int KEYS = 200_000;
+
+  private static final long NODE_BYTES = 1L << 30;
+
+  /**
+   * What the cluster is like.
+   *
+   * @param servers how many of the nodes are coordinators and gateways as well as workers
+   */
+  public record Shape(int nodes, int servers, int shards, int groupedFrom, boolean secure) {}
+
+  private final Path folder;
+  private final Shape shape;
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<Integer> sqlPorts = new ArrayList<>();
+  private final long endNanos;
+  private String password = "";
+
+  /** Describes a cluster whose connections give up once its time is over. */
+  public ScratchCluster(Path folder, Shape shape, Duration time) {
+    endNanos = System.nanoTime() + time.toNanos();
+    this.folder = folder;
+    this.shape = shape;
+  }
+
+  /** Starts the nodes, and pipelines on about this many events a second. */
+  public void start(int eventsPerSecond)
+      throws IOException, GeneralSecurityException, SQLException {
+    startNodes(shape.secure ? createCredentials() : null);
+    String generator =
+        "connector = 'marketplace', start = '%s', rate = '%d', items = '%d', buyers = '%<d', sellers = '%<d'"
+            .formatted(Instant.now(), eventsPerSecond, KEYS);
+    String pipelines =
+        Resources.toString(
+            Resources.getResource(ScratchCluster.class, "pipelines.sql"), StandardCharsets.UTF_8);
+    awaitFirstEpoch();
+    try (Connection connection = connect(0);
+        Statement statement = connection.createStatement()) {
+      statement.execute(pipelines.replace("$generator", generator));
+    }
+  }
+
+  /** Opens a connection. Successive numbers take turns among the gateways. */
+  public Connection connect(int number) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:%d/tidemark?sslmode=%s&socketTimeout=%d&preferQueryMode=extendedForPrepared"
+            .formatted(
+                sqlPorts.get(number % shape.servers),
+                shape.secure ? "require" : "disable",
+                Math.max(0, timeLeft().toSeconds()) + 1),
+        "tidemark",
+        password);
+  }
+
+  Duration timeLeft() {
+    return Duration.ofNanos(endNanos - System.nanoTime());
+  }
+
+  @Override
+  public void close() throws IOException {
+    nodes.forEach(Node::close);
+    delete(folder);
+  }
+
+  static void delete(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  private Credentials createCredentials() throws IOException, GeneralSecurityException {
+    Credentials credentials = new Credentials(folder.resolve("credentials"));
+    password = credentials.create(List.of("127.0.0.1"));
+    return credentials;
+  }
+
+  private void startNodes(@Nullable Credentials credentials) throws IOException {
+    List<Integer> ports = freePorts(2 * shape.nodes);
+    sqlPorts.addAll(ports.subList(shape.nodes, ports.size()));
+    SortedMap<NodeId, String> coordinators = new TreeMap<>();
+    for (int i = 0; i < shape.servers; i++) {
+      coordinators.put(name(i), "127.0.0.1:" + ports.get(i));
+    }
+    String clusterId = UUID.randomUUID().toString();
+    for (int i = 0; i < shape.nodes; i++) {
+      String address = "127.0.0.1:" + ports.get(i);
+      NodeConfig config =
+          new NodeConfig(
+              name(i),
+              clusterId,
+              i < shape.servers ? EnumSet.allOf(Role.class) : EnumSet.of(Role.WORKER),
+              folder.resolve(name(i).name()),
+              address,
+              address,
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), sqlPorts.get(i)),
+              coordinators,
+              Set.of(),
+              name(i).name(),
+              "",
+              1,
+              NODE_BYTES,
+              shape.shards,
+              shape.nodes,
+              shape.groupedFrom,
+              credentials);
+      if (i < shape.servers) {
+        Node.format(config);
+      }
+      nodes.add(Node.start(config, Optional.empty()));
+    }
+  }
+
+  /** Each attempt waits a few seconds for the cluster to form. */
+  private void awaitFirstEpoch() throws SQLException {
+    while (true) {
+      try (Connection probe = connect(0);
+          Statement statement = probe.createStatement()) {
+        statement.execute("SELECT current_epoch()");
+        return;
+      } catch (SQLException e) {
+        if (timeLeft().isNegative() || !SqlState.CANNOT_CONNECT_NOW.code().equals(e.getSQLState())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static NodeId name(int index) {
+    return new NodeId("scratch" + index);
+  }
+
+  private static List<Integer> freePorts(int count) throws IOException {
+    List<ServerSocket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() < count) {
+        sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+      }
+      return sockets.stream().map(ServerSocket::getLocalPort).toList();
+    } finally {
+      for (ServerSocket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+}

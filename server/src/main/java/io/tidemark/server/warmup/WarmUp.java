@@ -1,0 +1,147 @@
+package io.tidemark.server.warmup;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import io.tidemark.gateway.wire.Metrics;
+import io.tidemark.protocol.Grid;
+import io.tidemark.server.node.NodeConfig;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a scratch cluster under load until the compiler has little left to do. A node that meets its
+ * full load with cold code falls behind for most of a minute.
+ */
+public final class WarmUp {
+  private static final org.slf4j.Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+  private static final String FOLDER = "warm-up";
+  private static final Duration LONGEST = Duration.ofSeconds(18);
+  private static final Duration ROUND = Duration.ofSeconds(1);
+  private static final Duration CLIENT_PAUSE = Duration.ofMillis(5);
+  private static final int QUIET_COMPILER_MILLIS = 200;
+  private static final int EVENTS_PER_SECOND = 40_000;
+  private static final int CLIENTS = 9;
+  private static final int CONNECTIONS_PER_CLIENT = 24;
+  private static final int SHARDS = 48;
+  private static final int JSON_ROUNDS = 30;
+
+  /** Smaller nodes are for trials and tests, which gain more from starting at once. */
+  private static final long LEAST_MEMORY_BYTES = 2L << 30;
+
+  private final ScratchCluster cluster;
+  private volatile boolean isOver;
+
+  private WarmUp(ScratchCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Deletes what a process that was killed during its warm-up left in the node's folder. */
+  public static void cleanUp(NodeConfig node) throws IOException {
+    ScratchCluster.delete(folderOf(node));
+  }
+
+  /** Warms this process up for the node, if that is large enough. A failure is only logged. */
+  public static void run(NodeConfig node) {
+    if (node.memoryBytes() < LEAST_MEMORY_BYTES || node.lanes() < 2) {
+      return;
+    }
+    LOG.info("Warming up for at most {} s", LONGEST.toSeconds());
+    // What the scratch nodes log would pass for this node's.
+    List<Logger> loggers =
+        List.of(
+            (Logger) LoggerFactory.getLogger("io.tidemark"),
+            (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME));
+    List<Level> levels = loggers.stream().map(Logger::getEffectiveLevel).toList();
+    loggers.forEach(logger -> logger.setLevel(Level.OFF));
+    var shape = new ScratchCluster.Shape(3, 3, SHARDS, Grid.GROUPED_FROM, node.credentials() != null);
+    Exception failure = null;
+    long startNanos = System.nanoTime();
+    try (ScratchCluster cluster = new ScratchCluster(folderOf(node), shape, LONGEST)) {
+      new WarmUp(cluster).exercise();
+    } catch (IOException | GeneralSecurityException | SQLException | InterruptedException | RuntimeException e) {
+      failure = e;
+    }
+    for (int i = 0; i < loggers.size(); i++) {
+      loggers.get(i).setLevel(levels.get(i));
+    }
+    if (failure == null) {
+      LOG.info("Warmed up in {} ms", Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+    } else {
+      LOG.warn("The warm-up ended early, so this node may be slow at first: {}", failure.toString());
+    }
+    Metrics.reset();
+    // The scratch stores' memory goes back to the system when they are collected.
+    System.gc();
+  }
+
+  private static Path folderOf(NodeConfig node) {
+    return node.dataDir().resolve(FOLDER);
+  }
+
+  private void exercise()
+      throws IOException, GeneralSecurityException, SQLException, InterruptedException {
+    cluster.start(EVENTS_PER_SECOND);
+    SampleEvents events = new SampleEvents();
+    try (ExecutorService clients = Executors.newFixedThreadPool(CLIENTS);
+        Connection connection = cluster.connect(0)) {
+      try {
+        for (int i = 0; i < CLIENTS; i++) {
+          int number = i;
+          clients.execute(() -> query(number));
+        }
+        for (long compiled = 0; !isOver; ) {
+          for (int i = 0; i < JSON_ROUNDS; i++) {
+            events.decodeAll();
+          }
+          new SampleQueries(connection).runLarge();
+          Thread.sleep(ROUND);
+          long before = compiled;
+          compiled = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
+          isOver = compiled - before < QUIET_COMPILER_MILLIS || cluster.timeLeft().compareTo(ROUND) < 0;
+        }
+      } finally {
+        isOver = true;
+      }
+    }
+  }
+
+  /** Keeps many connections and replaces them in turn, as the pools of a real load do. */
+  private void query(int number) {
+    Deque<Connection> open = new ArrayDeque<>();
+    while (!isOver) {
+      try {
+        open.addLast(cluster.connect(number));
+        SampleQueries queries = new SampleQueries(open.getLast());
+        for (int i = 0; i < (open.size() > CONNECTIONS_PER_CLIENT ? 10 : 1) && !isOver; i++) {
+          queries.runSmall();
+          Thread.sleep(CLIENT_PAUSE);
+        }
+        if (open.size() > CONNECTIONS_PER_CLIENT) {
+          open.removeFirst().close();
+        }
+      } catch (SQLException _) {
+        // A cold cluster may refuse a query, and the next connection tries again.
+      } catch (InterruptedException _) {
+        break;
+      }
+    }
+    for (Connection connection : open) {
+      try {
+        connection.close();
+      } catch (SQLException _) {
+        // Its gateway is about to be thrown away.
+      }
+    }
+  }
+}
