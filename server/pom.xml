@@ -60,6 +60,10 @@
         <directory>src/main/resources</directory>
       </resource>
       <resource>
+        <directory>src/main/filtered</directory>
+        <filtering>true</filtering>
+      </resource>
+      <resource>
         <directory>../examples/marrowgate</directory>
         <targetPath>io/tidemark/server/demo</targetPath>
         <includes>

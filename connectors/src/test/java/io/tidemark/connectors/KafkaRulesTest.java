@@ -27,10 +27,12 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each promise about Kafka, on a real broker. */
+@Tag("slow")
 class KafkaRulesTest {
   private static KafkaBroker broker;
   private static Admin admin;

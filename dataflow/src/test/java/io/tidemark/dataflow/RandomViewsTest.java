@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares views with a naive evaluation at every epoch, while their inputs change at random. */
+@Tag("slow")
 class RandomViewsTest {
   private static final int EPOCHS = 14;
 

@@ -15,10 +15,12 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random writes and queries give the counts, errors and rows that PostgreSQL gives. */
+@Tag("slow")
 class PostgresAgreesTest {
   private static final int ROUNDS = Integer.getInteger("rounds", 150);
   private static PostgresServer server;

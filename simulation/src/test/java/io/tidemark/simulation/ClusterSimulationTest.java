@@ -9,11 +9,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Set {@code -Dseeds=N} and {@code -DfirstSeed=S} for a longer run, or to repeat one that failed.
  */
+@Tag("slow")
 class ClusterSimulationTest {
   private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
   private static final int SEEDS = Integer.getInteger("seeds", 200);

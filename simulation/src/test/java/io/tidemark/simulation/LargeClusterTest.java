@@ -15,12 +15,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Many workers, ten to a machine, through the faults whose cost could grow with their number. Set
  * {@code -Dworkers=N} for another size, and {@code -DgroupedFrom=N} for the other exchange.
  */
+@Tag("slow")
 class LargeClusterTest {
   private static final int WORKERS = Integer.getInteger("workers", 150);
   private static final int GROUPED_FROM = Integer.getInteger("groupedFrom", Grid.GROUPED_FROM);

@@ -26,11 +26,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs the same statements in PostgreSQL and through the front end and a plain interpreter. */
+@Tag("slow")
 class PostgresAgreementTest {
   private static final FakeDatabase DATABASE = new FakeDatabase(Resources.text("tables.sql"));
   private static PostgresServer server;

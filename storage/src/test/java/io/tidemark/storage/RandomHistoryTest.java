@@ -1,9 +1,11 @@
 package io.tidemark.storage;
 
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
+@Tag("slow")
 class RandomHistoryTest {
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 40));

@@ -31,11 +31,13 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * PostgreSQL stands in for the engine: the checker must agree with it until it is tampered with.
  */
+@Tag("slow")
 class CheckerTest {
   private static final int PARTITIONS = 3;
   private static final long EPOCH = 7;

@@ -8,6 +8,8 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "tidemark",
     description = "A distributed streaming SQL engine, served over the PostgreSQL protocol.",
+    resourceBundle = "io.tidemark.server.version",
+    version = "Tidemark ${bundle:version}",
     subcommands = {
       DemoCommand.class,
       ClusterCommand.class,
@@ -20,7 +22,7 @@ import picocli.CommandLine.ScopeType;
     footer = {
       "  bench    Runs a benchmark that checks its answers.",
       "  check    Checks the guarantees while nodes fail under load.",
-      "  test     Runs all tests."
+      "  test     Runs all tests, or with --quick those that need only a JDK."
     })
 public final class TidemarkCommand {
   @Option(
@@ -29,4 +31,7 @@ public final class TidemarkCommand {
       scope = ScopeType.INHERIT,
       description = "Shows this help.")
   boolean help;
+
+  @Option(names = "--version", versionHelp = true, description = "Shows the version.")
+  boolean version;
 }

@@ -156,7 +156,8 @@ public final class ScratchCluster implements AutoCloseable {
         statement.execute("SELECT current_epoch()");
         return;
       } catch (SQLException e) {
-        if (timeLeft().isNegative() || !SqlState.CANNOT_CONNECT_NOW.code().equals(e.getSQLState())) {
+        if (timeLeft().isNegative()
+            || !SqlState.CANNOT_CONNECT_NOW.code().equals(e.getSQLState())) {
           throw e;
         }
       }

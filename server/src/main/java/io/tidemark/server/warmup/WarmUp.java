@@ -64,12 +64,17 @@ public final class WarmUp {
             (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME));
     List<Level> levels = loggers.stream().map(Logger::getEffectiveLevel).toList();
     loggers.forEach(logger -> logger.setLevel(Level.OFF));
-    var shape = new ScratchCluster.Shape(3, 3, SHARDS, Grid.GROUPED_FROM, node.credentials() != null);
+    var shape =
+        new ScratchCluster.Shape(3, 3, SHARDS, Grid.GROUPED_FROM, node.credentials() != null);
     Exception failure = null;
     long startNanos = System.nanoTime();
     try (ScratchCluster cluster = new ScratchCluster(folderOf(node), shape, LONGEST)) {
       new WarmUp(cluster).exercise();
-    } catch (IOException | GeneralSecurityException | SQLException | InterruptedException | RuntimeException e) {
+    } catch (IOException
+        | GeneralSecurityException
+        | SQLException
+        | InterruptedException
+        | RuntimeException e) {
       failure = e;
     }
     for (int i = 0; i < loggers.size(); i++) {
@@ -78,7 +83,8 @@ public final class WarmUp {
     if (failure == null) {
       LOG.info("Warmed up in {} ms", Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
     } else {
-      LOG.warn("The warm-up ended early, so this node may be slow at first: {}", failure.toString());
+      LOG.warn(
+          "The warm-up ended early, so this node may be slow at first: {}", failure.toString());
     }
     Metrics.reset();
     // The scratch stores' memory goes back to the system when they are collected.
@@ -108,7 +114,8 @@ public final class WarmUp {
           Thread.sleep(ROUND);
           long before = compiled;
           compiled = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
-          isOver = compiled - before < QUIET_COMPILER_MILLIS || cluster.timeLeft().compareTo(ROUND) < 0;
+          isOver =
+              compiled - before < QUIET_COMPILER_MILLIS || cluster.timeLeft().compareTo(ROUND) < 0;
         }
       } finally {
         isOver = true;

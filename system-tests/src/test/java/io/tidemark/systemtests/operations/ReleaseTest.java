@@ -25,6 +25,9 @@ class ReleaseTest {
       assertThat(lines).noneMatch(line -> line.contains(":/"));
     }
 
+    assertThat(archive)
+        .endsWith(run(home, "--version").strip().replace("Tidemark ", "-") + ".tar.gz");
+    assertThat(home.resolve("bin/tidemark.service")).isRegularFile();
     assertThat(run(home, "demo", "--seconds=2", "--base-port=" + FreePorts.range(30)))
         .contains("Revenue", "psql");
     assertThat(
