@@ -1,9 +1,53 @@
 # Refusing queries, and what a query costs
 
+**Problem.** More queries arrive than a gateway can answer, after a cold start, a pause or a spike, and clients send a refused query again.
+The overload must end by itself.
+
+**Chosen.** Statements wait in one queue for each loop, oldest first, and only one that has waited for a second is refused. After any
+error that invites a retry, the session's next query is held back for 10 to 320 ms.
+
+## Why refusing collapsed
+
+The first design, described further down, admitted a share of the statements and refused the rest at once. Its benchmark never
+retried. With clients that retry after 50 ms it had a second stable state. 8,000 connections then send up to 160,000 queries a second,
+refusing those alone makes every round long, and long rounds keep the share at its least. These runs of d2c1bdf were on a shared machine
+that was very busy, where a random read of 1 GiB took 430 to 600 ns. Each is one run.
+
+| load, and engine cores | answered a second | refused a second | ended |
+| --- | --- | --- | --- |
+| 1.2 million events and 40,000 queries, 6 | 11,000 to 17,500 | 50,000 to 70,000 | not in 70 s, although the lag had fallen to 2.4 s |
+| 300,000 events and 50,000 queries, 7 | 10,700 to 15,000 | 61,000 to 90,000 | not in 60 s, with 3 cores idle |
+| 500,000 events and 25,000 queries through pgjdbc, 4 | 8,000 to 22,000 | up to 12,900 | not in 75 s; the cores were short even without refusals |
+
+In the second run, seven in eight queries were refused, and the loops still took 27 to 30 µs for each. Three fifths of that were the
+calls that receive and send. The earlier guess that refusing doubles what a gateway can take was about right, and beside the point: a
+refused query comes back, so each answer cost seven refusals.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Refuse a share at once. | Collapses, as above. |
+| Refuse a share, and send each refusal late. | Not built. A refusal that is held back is a wait with an error at its end, so the client might as well get its answer. |
+| **Wait, and refuse after a second.** | No connection can be refused more than once a second, so 8,000 cost at most a sixth of a core or so. It has one threshold where the throttle had fifteen. |
+| Serve the newest first. | Not built. It keeps the median low in overload, but refuses the old ones, who return. |
+
+The price is latency in an overload that lasts. The throttle kept the answered queries within 50 ms, by their own clock, and the queue lets
+all of them wait for up to a second. A client that retries saw the same wait before, spread over its attempts.
+
+From a cold start into 1 million events and 50,000 queries a second on 8 cores of a quiet machine, without retries, three runs each in turn:
+
+| | refusals | the last one after | fresh after |
+| --- | --- | --- | --- |
+| the throttle (d2c1bdf) | 1,200,021; 554,751; 736,461 | 43, 33, 38 s | 46, 30, 34 s |
+| the queue | 70, 75, 60 | 3 s each | 29, 35, 32 s |
+
+## The first design: a throttle
+
 The runs before [the spike](#a-spike-at-the-standard-load) shared a 32-core machine whose load was 100 to 200. CPU times are inflated by that, and latencies say little.
 Each figure is one run.
 
-## When to refuse
+### When to refuse
 
 **Problem.** A gateway's queue is in its sockets, where it cannot be counted. A refusal at normal load counts as a miss, so
 a pause, a burst or a failover must refuse nothing. And gateway threads run above the lanes' priority.
@@ -29,7 +73,7 @@ of the main job the send alone was 35% of the gateway's time, and the receive co
 doubles what a gateway can take, and the admitted share stops at an eighth, which is still more than the normal
 rate in a tenfold spike.
 
-## The hot path
+### The hot path
 
 With 15 loops and 15,000 queries a second, the gateway took 74 µs for each. Of that, 21% was switching threads and waking
 them, and no Java method had more than 3%. Confirmation rounds took half as much again on other threads.
@@ -54,7 +98,7 @@ design budgets. I took 1 ms rather than 2, since a query's p99 is to be 10 ms.
 **Not tried.** io_uring would save entries into the kernel, but the profile has the send's time in TCP and in waking the
 reader, which stay. Looking up a batch's keys together could touch at most the 15 to 19% that look-ups take.
 
-## A spike at the standard load
+### A spike at the standard load
 
 300,000 queries a second on three gateways of four CPUs, one run each. The ranges are over the gateways.
 

@@ -29,6 +29,16 @@ At 1.5 million events and 30,000 queries a second on 8 busy cores, the threads t
 keep arriving; a lone client is never paced. On virtual machines with a 2 ms round trip, this is one
 of a query's three round trips.
 
+## Few clients
+
+A lone client was paced after all. Coordinators spaced rounds so as to get 4,000 a second in all, and a client that asks again at once is one
+round for each query. The limit is now 50,000. Rounds also have channels of their own: the witness answers on the thread for queries, and the
+gateway's first loop reads the answer itself, which saves a hand-over.
+
+The round trip to a second node stays. To answer without it, a gateway would have to know that nobody has served a later epoch, and so the others would have
+to wait for it before they did. Only a clock can end that wait when it is cut off. Memory shared between the nodes of one machine would do it, but would
+help only clusters that have one machine.
+FEW
 ## What went wrong
 
 - We assumed that a gateway which is silent has stopped serving. Two of the first 348 simulated seeds

@@ -1,5 +1,8 @@
 # The slowest queries and events of the main job
 
+**Today's choice.** Heavy threads have a lower priority, and each gateway loop keeps to CPUs of its own. That needs no privilege. The idle class, which
+the first sections arrive at, has been [removed](#without-privilege).
+
 ## Problem
 The full main job fitted into 5.4 of its 8 cores, but queries had a p99 of 10.2 ms against a target of 5 (9b5f463, one run).
 All runs here used 8 engine cores and 6 for Kafka and the load, while other work kept the rest of a 32-core machine busy. The same build
@@ -50,6 +53,24 @@ and they returned to the idle class afterwards.
 
 Not built: real-time priority for gateways needs more privilege, and a spike could then stop ingest. A second, ordinary thread for each
 lane needs no privilege, but the starved one would first have to finish its task.
+
+## Without privilege
+An ordinary user cannot leave the idle class, so most nodes never had it. But the table above shows that loops waited mostly for each other, and any
+user may set an affinity. A script changed the running nodes every 10 s, on 8 cores of a quiet machine with 1 million events and 50,000 queries a second.
+These are the p99s of 5-second windows in ms, two from each of three runs. The order was fixed, so the later rows also had warmer code.
+
+| | d2c1bdf | with the short path |
+| --- | --- | --- |
+| lanes at nice 5 | 75.7, 160.6; 10.1, 20.4; 12.7, 23.3 | 11.0, 20.2; 7.7, 8.4; 10.8, 11.7 |
+| heavy threads at nice 19 | 30.3, 17.4; 10.7, 9.8; 10.3, 16.0 | 9.9, 6.4; 6.4, 7.7; 12.0, 9.3 |
+| that, and each loop on two CPUs of its own | 26.1, 12.6; 7.5, 10.9; 8.5, 12.2 | 3.8, 4.8; 4.5, 4.7; 3.8, 3.7 |
+
+In the last cell the p99.9 was 6.8 to 11.9 ms. The product takes the affinity and stays at nice 5, since lanes at 19 would get under 2% of a CPU that
+another program wants. Its drawback is that a loop cannot flee from a program that fills both of its CPUs. Threads that a loop starts would inherit its CPUs, so they
+reset theirs.
+
+Lanes that serve queries between slices of their work were not built. Three processes have nine lanes on eight cores, beside compilers and collectors, so a lane
+loses its CPU for milliseconds too, and its connections would wait with it.
 
 ## The audit against freshness
 The idle class has no priorities, so scans now had the same share as lanes. In a run with a freshness p99 of 654 ms, nearly all late epochs

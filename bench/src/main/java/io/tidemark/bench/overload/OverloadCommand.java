@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,7 +42,7 @@ public final class OverloadCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "SCENARIO",
       description =
-          "replay, hot-key, hot-shard, slow-node, spike, all-at-once, flood, pins, reprocess or soak.")
+          "replay, hot-key, hot-shard, slow-node, spike, pause, restart, all-at-once, flood, pins, reprocess or soak.")
   private String name = "";
 
   @Option(names = "--plot", paramLabel = "FILE", description = "Default: SCENARIO.svg.")
@@ -143,6 +144,8 @@ public final class OverloadCommand implements Callable<Integer> {
           case "hot-shard" -> lasting(hotItems(MANY_KEYS));
           case "slow-node" -> lasting(Slowdown.QUARTER_SPEED);
           case "spike" -> spike();
+          case "pause" -> standstill(false);
+          case "restart" -> standstill(true);
           case "all-at-once" -> allAtOnce();
           case "flood" -> flood();
           case "pins" -> pins();
@@ -179,8 +182,23 @@ public final class OverloadCommand implements Callable<Integer> {
     Spike spike = new Spike(job.isBeside());
     return new Script(
         Spike.LENGTH.toSeconds() + AFTERMATH_SECONDS,
-        (timeline, start) -> spike.judge(timeline.between(start, start + Spike.LENGTH.toMillis())),
+        (timeline, start) -> {
+          long end = start + Spike.LENGTH.toMillis();
+          return Stream.concat(
+                  spike.judge(timeline.between(start, end)).stream(),
+                  Stream.of(timeline.isFreshAgain(end), timeline.refusalsEnd(end)))
+              .toList();
+        },
         List.of(spike));
+  }
+
+  private Script standstill(boolean restarts) {
+    job.require(job.isLocal(), name + " cannot reach the nodes of a cluster named by --gateways");
+    Standstill standstill = new Standstill(restarts);
+    return new Script(
+        Standstill.LENGTH.toSeconds() + AFTERMATH_SECONDS,
+        (timeline, _) -> standstill.judge(timeline),
+        List.of(standstill));
   }
 
   private Script allAtOnce() {

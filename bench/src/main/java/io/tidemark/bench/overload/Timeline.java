@@ -1,7 +1,9 @@
 package io.tidemark.bench.overload;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
@@ -59,17 +61,35 @@ record Timeline(List<Point> points) {
 
   /** Judges how soon after an instant the tables were fresh for good. */
   Target isFreshAgain(long fromMillis) {
-    String claim = "fresh again, and for good, after";
+    return ends("fresh again, and for good, after", fromMillis, p -> p.worst().isStale());
+  }
+
+  Target refusalsEnd(long fromMillis) {
+    return ends("refusals end after", fromMillis, p -> p.refused() > 0);
+  }
+
+  /** Judges the worst five seconds, which may fall short by a twentieth as seconds are uneven. */
+  Target answersThroughout(long perSecond) {
+    double least =
+        points.stream()
+            .gather(Gatherers.windowSliding(5))
+            .mapToDouble(some -> new Timeline(some).mean(p -> p.answered().getTotalCount()))
+            .min()
+            .orElse(Double.NaN);
+    return Target.atLeast("answered in the worst 5 s", least, perSecond * 19 / 20, "a second");
+  }
+
+  private Target ends(String claim, long fromMillis, Predicate<Point> trouble) {
     List<Point> later = after(fromMillis).points;
-    if (later.isEmpty() || later.getLast().worst().isStale()) {
+    if (later.isEmpty() || trouble.test(later.getLast())) {
       return new Target(claim, false, "never");
     }
-    long lastStaleMillis =
+    long lastMillis =
         later.stream()
-            .filter(p -> p.worst().isStale())
+            .filter(trouble)
             .mapToLong(Point::millis)
             .max()
             .orElse(fromMillis);
-    return Target.atMost(claim, (lastStaleMillis - fromMillis) / 1e3, RECOVERY_SECONDS, "s");
+    return Target.atMost(claim, (lastMillis - fromMillis) / 1e3, RECOVERY_SECONDS, "s");
   }
 }

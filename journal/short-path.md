@@ -1,0 +1,63 @@
+# The cost of a point query
+
+**Problem.** Serving 50,000 point queries a second over 8,000 connections was a third of the main job's CPU. The goal was to halve it.
+
+**Chosen.** A session at rest has a short path for an exchange that is one short query. The loop reads such sessions' sockets through an
+epoll set of its own, every 1.5 ms when there is a crowd, and reads its confirmations itself. **The goal was missed**: see the figures below.
+
+## The floor
+
+I first wrote a server of 20 lines in C that only receives and sends. It had 8,000 loopback connections and 20,000 queries a second, a
+round each millisecond, and a CPU to itself on a busy shared machine. Microseconds of its CPU for each query, three runs in turn:
+
+| how it reads and writes | runs |
+| --- | --- |
+| level-triggered epoll, `recv`, `send` | 17.0, 12.7, 14.1 |
+| edge-triggered epoll | 17.7, 14.2, 11.9 |
+| io_uring: multishot receives, provided buffers, one call for all sends | 19.1, 17.5, 14.9 |
+
+So io_uring was not built into the gateway. Three quarters of the floor is the send, which on loopback also runs the client's half of TCP and
+wakes the client's CPU. Entering the kernel is about 1%. On that machine the floor alone was about the whole target of 16.5 µs.
+
+## The short path
+
+A profile of d2c1bdf showed the rest spread thinly over Netty's pipeline, its buffers, and the session's maps and strings. None of it is much code, but
+with 8,000 connections every one of some 30 objects is a cache miss. The short path keeps what a query needs in one object for each
+connection, and shares settings and prepared statements between connections by equality.
+
+| option | verdict |
+| --- | --- |
+| A second implementation of the protocol for point reads. | No. Every rule about errors and pipelines would exist twice. |
+| **Recognise whole exchanges, and hand anything else back as bytes.** | A short query changes nothing, so it can be dropped at any moment and run again by the conversation. Cancels, timeouts, long results and a changed catalog all work so. A test compares the two paths' answers. |
+| Confirm first, and only then read the socket, so that it is warm for the send. | Not built. Bytes that arrive in between would not be covered by the confirmation. |
+| Lanes serve queries between slices of their work. | Not built. See [the slowest queries](tail-latency.md#without-privilege). |
+
+The own epoll set also ended the parking of event loops. A loop that keeps a beat just does not watch that set, and goes on hearing confirmations.
+My first form switched the watch off with Netty's `NONE`, after which Netty never watched it again, and all gateways fell silent under load.
+
+## What it gained
+
+Three nodes on 8 cores of a quiet machine (AMD family 25, a random read of 1 GiB in 240 to 390 ns), with 1 million events and 50,000 queries a
+second. Cores over 10 s, three runs each in turn. The beat was still 1 ms, and messages were still CBOR.
+
+| | gateway loops | network threads for control and queries | µs for each query | median latency, ms |
+| --- | --- | --- | --- | --- |
+| d2c1bdf | 2.07, 2.03, 2.03 | 0.33, 0.42, 0.42 | 48, 49, 49 | 2.0 to 8.5 |
+| the short path | 1.88, 1.84, 1.86 | 0.26, 0.27, 0.26 | 43, 42, 42 | 1.3 to 1.5 |
+
+I had expected twice that gain. A profile of the new loops, on the busy machine, says where their time is:
+
+| part | share of the loops' time |
+| --- | --- |
+| sending answers, of which waking the client is nearly a third | 36% |
+| running queries; 11 points of it are look-ups in the store, mostly misses on each shard's lock, map and index | 33% |
+| asking for confirmations and hearing them | 16% |
+| polling and receiving | 6% |
+| reading requests | 7% |
+
+The witnesses' threads add a sixth of that again. So a round costs about a quarter of the whole, whatever its size, and the beat went from 1 to 1.5 ms. That step rests on this
+arithmetic: the run that switched between beats was spoilt by other work. The Java code runs several times slower than in `QueryCosts`, presumably because each
+round finds the caches cold.
+
+**Not tried:** probing the store for a whole round at once, which needs an interface across shards and could save up to 8%; and keeping hot keys' replies
+for an epoch, for which I estimate one hit in five.
