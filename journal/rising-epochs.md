@@ -32,13 +32,24 @@ of a query's three round trips.
 ## Few clients
 
 A lone client was paced after all. Coordinators spaced rounds so as to get 4,000 a second in all, and a client that asks again at once is one
-round for each query. The limit is now 50,000. Rounds also have channels of their own: the witness answers on the thread for queries, and the
+round for each query. Up to eight gateways are now never paced, and more share 8,000 rounds a second. Rounds also have channels of their own: the witness answers on the thread for queries, and the
 gateway's first loop reads the answer itself, which saves a hand-over.
 
 The round trip to a second node stays. To answer without it, a gateway would have to know that nobody has served a later epoch, and so the others would have
 to wait for it before they did. Only a clock can end that wait when it is cut off. Memory shared between the nodes of one machine would do it, but would
 help only clusters that have one machine.
-FEW
+
+With pgbench on prepared point reads, three nodes and PostgreSQL took turns on the same 8 cores, which other work kept busy too. Three runs each:
+
+| clients | Tidemark, a second | PostgreSQL 15 |
+| --- | --- | --- |
+| 1 | 2,294; 2,993; 2,742 | 5,814; 7,058; 6,055 |
+| 64 | 51,365; 52,234; 56,481 | 135,921; 77,888; 98,288 |
+| 192 | 80,119; 78,832; 83,629 | 86,689; 76,517; 90,612 |
+
+One client takes 2.2 to 2.5 times as long, which is the second round trip. With many clients, three loops stand against eight cores. Two loops for each node
+would raise that, but split a crowd's rounds and so cost the main job more. That was not tried.
+
 ## What went wrong
 
 - We assumed that a gateway which is silent has stopped serving. Two of the first 348 simulated seeds

@@ -60,7 +60,7 @@ final class EpochWitness {
               request.round(),
               current.era,
               highest,
-              gateway.equals(network.self()) ? 0 : period.afterRound(clock.nanos()),
+              gateway.equals(network.self()) ? 0 : period.afterRound(gateway, clock.nanos()),
               latest.updateFor(request.knowledge())));
     }
   }

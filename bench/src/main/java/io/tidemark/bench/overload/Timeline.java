@@ -85,11 +85,7 @@ record Timeline(List<Point> points) {
       return new Target(claim, false, "never");
     }
     long lastMillis =
-        later.stream()
-            .filter(trouble)
-            .mapToLong(Point::millis)
-            .max()
-            .orElse(fromMillis);
+        later.stream().filter(trouble).mapToLong(Point::millis).max().orElse(fromMillis);
     return Target.atMost(claim, (lastMillis - fromMillis) / 1e3, RECOVERY_SECONDS, "s");
   }
 }

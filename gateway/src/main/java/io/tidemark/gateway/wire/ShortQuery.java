@@ -34,6 +34,8 @@ final class ShortQuery implements Cluster.Confirmation {
   private final long beganNanos = System.nanoTime();
   private @Nullable Future<?> timeout;
   private @Nullable Execution execution;
+  private @Nullable Snapshot epoch;
+  private Snapshot.@Nullable Hold hold;
   private long rowsWritten;
   private int turns;
   private boolean over;
@@ -78,6 +80,7 @@ final class ShortQuery implements Cluster.Confirmation {
       return;
     }
     acknowledge();
+    epoch = snapshot;
     try {
       execution =
           Executions.startShortQuery(
@@ -103,6 +106,7 @@ final class ShortQuery implements Cluster.Confirmation {
   }
 
   private void acknowledge() {
+    shared.replies.beginReply();
     if (request.parsed() != null) {
       shared.replies.signal(MessageWriter.Signal.PARSE_COMPLETE);
     }
@@ -182,10 +186,15 @@ final class ShortQuery implements Cluster.Confirmation {
       handOverAsLong();
       return;
     }
+    if (hold == null && requireNonNull(request.plan().query()).mayScan()) {
+      // It read few rows last time, but may now outlast an epoch that nobody holds.
+      hold = requireNonNull(epoch).hold();
+    }
     byte[] written = shared.replies.withdraw();
     Runnable resume =
         () -> {
           if (!over) {
+            shared.replies.beginReply();
             shared.replies.repeat(written);
             advance(running, false);
           }
@@ -199,7 +208,7 @@ final class ShortQuery implements Cluster.Confirmation {
   }
 
   private void fail(SqlException error) {
-    if (error.getMessage().length() > ShortReplies.MAX_REPLY_BYTES / 8) {
+    if (shared.replies.length() + 4L * error.getMessage().length() > ShortReplies.MAX_REPLY_BYTES) {
       handOverAsLong();
       return;
     }
@@ -218,6 +227,9 @@ final class ShortQuery implements Cluster.Confirmation {
 
   private void end() {
     over = true;
+    if (hold != null) {
+      hold.close();
+    }
     if (timeout != null) {
       timeout.cancel(false);
     }

@@ -44,6 +44,11 @@ final class ShortReplies extends MessageWriter {
   @Override
   void flushSoon() {}
 
+  /** Begins a reply. Whatever a query that broke off has left must not reach the next client. */
+  void beginReply() {
+    complete = start;
+  }
+
   /** Returns the length of the reply that is being written. */
   int length() {
     return complete - start;
