@@ -3,6 +3,29 @@
 Under the main job nearly every row changes within two minutes. A pin that was meant to cost only the changed rows so kept almost a
 second copy in memory, and every checkpoint wrote that copy again.
 
+**Today** a new pin waits in the undo log, and if it lasts, one checkpoint is taken at it and kept as its archive. Saving versions is left
+for copies that change slowly.
+
+## What a new pin costs
+
+Archives made an old pin free, but a new one still cost 45 CPU seconds over 35 s at the full load: 9% of all CPU time went into saving
+versions, and 12% into two rounds of checkpoints that merged them. A scan that outlasted the floor paid at the same rate.
+
+| option | cost | |
+| --- | --- | --- |
+| Keep the copy's segment and the log up to the pin, and build the archive at the first read | Nothing at first; about 5 CPU s if all is read (estimated) | Not built. The log is shared and as large as the live rows, so one pin takes two copies of disk and breaks the bound of three times. Restarts and transfers would need a second kind of base. |
+| Hold the floor for longer | Memory for every change, on every copy, for as long as any scan runs | This was the rule up to 2.5 s. It is gone, since each copy now decides for itself. |
+| **Hold each copy's horizon at the pin, then checkpoint there** | Undo log up to half of the rows' memory, and one round of checkpoints, about 6 CPU s (estimated) | Chosen. The files keep their format: the manifest names that segment twice. |
+
+The wait ends when keeping the undo log has cost about as much as the checkpoint will, so pins and scans need not be told apart.
+
+- The first version let small copies wait for a share of the node's budget. The log cannot be trimmed past a horizon, so a small store's
+  files grew to 4.3 times its rows, and `SpaceTest` failed. Small copies now go to the history at the same limit as large ones.
+- I measured the undo log by the difference of two positions. Positions skip 64 KiB with each small block, so small copies never waited.
+- **It is not free.** On the slower machine, with its 8 cores already full, all copies reach their limit about 10 s after the pin and write
+  together. In six runs, the rate in those five seconds was 1.7 to 2.6 million events a second, against 2.3 to 3.4 in the five before.
+  The old design was not timed beside it with a pin. Spreading the limits over the copies would flatten that dip, and is not built.
+
 ## Versions in memory, or a file for the pin
 
 `StoreBenchmark FOLDER 300 pin` at ad0b215. The second column has `LIVE_BYTES_PER_PINNED_BYTE` in `Archives` set to 0, which is the design
@@ -39,7 +62,7 @@ and got `72000` between two tables. No promise was broken, but a job that is rea
 | **Keep a pin until a minute after a gateway last held its epoch** | Chosen. A running statement keeps those versions anyway, so this costs a minute. |
 
 On a real node, a pin that was read every 35 s was still there after 13 min 50 s and lapsed within a further 45 s, while an unread one was
-gone at 12 minutes. No machines could be had for a third run at the standard load.
+gone at 12 minutes.
 
 Gateways report what they hold with their heartbeats, so a pin that sees only quick point reads may still lapse at 12 minutes.
 

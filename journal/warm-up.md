@@ -1,0 +1,42 @@
+# Compiling before the load comes
+
+**Problem.** Three nodes spend about 100 CPU seconds in the compiler, and until then their code is several times slower. A new cluster that
+met the full load on 8 cores fell 15 to 21 s behind. **Today** each node of a new cluster first runs a scratch cluster of three nodes in its
+own process, for at most 18 s. That halves the backlog, and does not remove it.
+
+## Options
+
+| option | |
+| --- | --- |
+| The JDK's ahead-of-time cache with method profiles | Saves 10 to 25% of the compiling, and holds no machine code. |
+| Rehearse the real pipelines, as a worker that joins does | A new cluster has no pipelines yet, and that rehearsal touches neither the store nor the gateway. |
+| Call the hot classes directly | A second wiring of the engine, which would go stale. Its call sites would see other classes than the real ones. |
+| **A scratch cluster, with pgjdbc clients** | Chosen. It is the product's own wiring, and `prepare` shares it. |
+| Warm up on every start | After a power cut nobody can wait 18 s. Only a new cluster has that time. |
+
+The scratch views are not those of any benchmark. They have one of each common operator, key and type. Events come from the built-in
+generator, and made-up JSON goes through the decoder beside them. Kafka's fetching and unpacking stay cold.
+
+## Figures
+
+72f07fcf without it and the same with it, in turn, on the slower machine (EPYC family 25): 2.5 million events and 50,000 queries a second
+from the moment the cluster was ready, 8 cores, clients that retry, no privilege.
+
+| | without | with |
+| --- | --- | --- |
+| ready after, s | 7.3, 5.8, 6.3 | 22.4, 22.0, 23.2 |
+| million events a second in the first 5 s | 0.04, 0.04, 0.03 | 0.44, 0.38, 0.43 |
+| in the next 5 s | 0.35, 0.49, 0.54 | 1.29, 1.09, 1.31 |
+| the largest lag, s | 21.5, 14.9, 15.3 | 7.3, 9.7, 7.4 |
+| lag after 30 s | 20.5, 14.4, 13.9 | 2.2, 6.6, 0.2 |
+| the queries' p99 is under 200 ms from second | 35, 30, 30 | 15, 20, 20 |
+
+The goal of being fresh within 10 s is **missed**: the best run was fresh after 27 s.
+
+## Wrong guesses
+
+- I expected the first seconds to run at nearly full speed. They run at a sixth of it. The likely cause, which is not profiled, is that
+  the optimising compiler leaves out the branches that the scratch load never took, so the real load throws that code away. 8,000 logins and
+  the first page faults of the store fall in the same seconds.
+- The first version created its views while events flowed. Each view then had to catch up with cold code, and on a busy machine the time
+  was over before the first query. The sources are now paused until the views exist.
