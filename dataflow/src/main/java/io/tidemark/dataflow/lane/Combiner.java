@@ -99,6 +99,10 @@ final class Combiner implements Unloader.Receiver {
   }
 
   void flush() {
+    // In short epochs the table may never fill.
+    if (rows >= minRowsToShip) {
+      decideOnNextFill();
+    }
     drain();
     if (rowsSinceFlush > 0) {
       usualRowsPerFlush = Math.max(rowsSinceFlush, usualRowsPerFlush / 2);

@@ -35,7 +35,7 @@ final class Wiring {
   /** Nothing shrinks by itself, so after this many flushes all parts start small again. */
   private static final int FLUSHES_PER_LIFE = 256;
 
-  private static final int MIN_ROWS_PER_BLOCK = 8;
+  private static final int MIN_ROWS_PER_BLOCK = 2;
 
   final Inbox inbox;
   final ErrorLog errors;
