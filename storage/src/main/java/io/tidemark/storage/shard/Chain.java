@@ -1,33 +1,55 @@
 package io.tidemark.storage.shard;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.types.Stamp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /** The epochs that a copy can read: its pins, its horizon, and all from there to the head. */
 final class Chain {
-  private static final int RECENT_EPOCHS = 32;
+  private static final int SPARE_PLACES = 4;
 
-  private final ConcurrentSkipListMap<Long, Epoch> epochs = new ConcurrentSkipListMap<>();
+  /**
+   * Epochs in order, with their numbers beside them for a search that touches none. Places up to
+   * the size never change, so readers need no lock.
+   */
+  private record Sorted(long[] numbers, Epoch[] epochs, int size) {
+    /** Returns the number's place, or the complement of where it belongs. */
+    int search(long number) {
+      return Arrays.binarySearch(numbers, 0, size, number);
+    }
 
-  /** Spares readers the search. An entry may be stale or missing. */
-  private final @Nullable Epoch[] recent = new Epoch[RECENT_EPOCHS];
+    int countUpTo(long number) {
+      int place = search(number);
+      return place < 0 ? ~place : place + 1;
+    }
 
+    @Nullable Epoch get(long number) {
+      int place = search(number);
+      return place < 0 ? null : epochs[place];
+    }
+
+    List<Epoch> range(int from, int to) {
+      return from >= to ? List.of() : List.of(Arrays.copyOfRange(epochs, from, to));
+    }
+
+    Sorted copy(int capacity) {
+      return new Sorted(Arrays.copyOf(numbers, capacity), Arrays.copyOf(epochs, capacity), size);
+    }
+  }
+
+  private volatile Sorted sorted = new Sorted(new long[SPARE_PLACES], new Epoch[SPARE_PLACES], 0);
   private volatile Epoch head;
   private Epoch horizon;
 
   /** Starts at the last of the stamps, pinned at the others. Each sees a version above zero. */
   Chain(List<Stamp> stamps) {
     for (Stamp stamp : stamps) {
-      epochs.put(stamp.epoch(), new Epoch(stamp, epochs.size() + 2L, 0, List.of()));
+      add(new Epoch(stamp, sorted.size + 2L, 0, List.of()));
     }
-    horizon = requireNonNull(epochs.lastEntry()).getValue();
+    horizon = sorted.epochs[sorted.size - 1];
     head = horizon;
     pins().forEach(pin -> pin.pinned = true);
   }
@@ -39,11 +61,7 @@ final class Chain {
 
   /** Safe from any thread. */
   @Nullable Epoch find(Stamp stamp) {
-    Epoch guess = recent[Math.floorMod(stamp.epoch(), RECENT_EPOCHS)];
-    Epoch epoch =
-        guess != null && guess.number() == stamp.epoch() && !guess.gone
-            ? guess
-            : epochs.get(stamp.epoch());
+    Epoch epoch = sorted.get(stamp.epoch());
     return epoch != null && epoch.stamp.equals(stamp) ? epoch : null;
   }
 
@@ -60,36 +78,50 @@ final class Chain {
 
   /** Returns the pins below the horizon, oldest first. */
   List<Epoch> pins() {
-    return List.copyOf(epochs.headMap(horizon.number()).values());
+    return sorted.range(0, sorted.countUpTo(horizon.number() - 1));
   }
 
   /** Returns the epochs after one number, up to and including another. */
   List<Epoch> between(long after, long last) {
-    return List.copyOf(epochs.subMap(after, false, Math.max(after, last), true).values());
+    Sorted all = sorted;
+    return all.range(all.countUpTo(after), all.countUpTo(last));
   }
 
   /** Returns those of the numbered epochs that are here, from one number up to before another. */
   List<Epoch> among(long[] numbers, long from, long end) {
     return Arrays.stream(numbers)
         .filter(number -> number >= from && number < end)
-        .mapToObj(epochs::get)
+        .mapToObj(sorted::get)
         .filter(Objects::nonNull)
         .toList();
   }
 
   void append(Epoch epoch) {
-    epochs.put(epoch.number(), epoch);
-    recent[Math.floorMod(epoch.number(), RECENT_EPOCHS)] = epoch;
+    add(epoch);
     head = epoch;
   }
 
   void discard(Epoch epoch) {
     epoch.gone = true;
-    epochs.remove(epoch.number());
-    head = requireNonNull(epochs.lastEntry()).getValue();
+    int place = sorted.search(epoch.number());
+    if (place >= 0) {
+      int size = sorted.size - 1;
+      Sorted rest = sorted.copy(size + SPARE_PLACES);
+      System.arraycopy(sorted.numbers, place + 1, rest.numbers, place, size - place);
+      System.arraycopy(sorted.epochs, place + 1, rest.epochs, place, size - place);
+      sorted = new Sorted(rest.numbers, rest.epochs, size);
+      head = rest.epochs[size - 1];
+    }
   }
 
   void moveHorizon(Epoch epoch) {
     horizon = epoch;
+  }
+
+  private void add(Epoch epoch) {
+    Sorted all = sorted.size < sorted.epochs.length ? sorted : sorted.copy(2 * sorted.size);
+    all.numbers[all.size] = epoch.number();
+    all.epochs[all.size] = epoch;
+    sorted = new Sorted(all.numbers, all.epochs, all.size + 1);
   }
 }
