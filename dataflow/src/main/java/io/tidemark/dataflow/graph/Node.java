@@ -93,6 +93,10 @@ public sealed interface Node {
    */
   record Listing(Input input, Rel.TopN topN, TableId table, TableId reserve, boolean forgetsLosers)
       implements Top {
+    public boolean appends() {
+      return !input.traits().retractable();
+    }
+
     /** Returns the unique key, if all rows must be kept. */
     public Optional<List<Integer>> reserveKey() {
       return Optional.ofNullable(input.traits().uniqueKey()).filter(_ -> !forgetsLosers);

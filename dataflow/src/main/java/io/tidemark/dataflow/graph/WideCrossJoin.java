@@ -23,7 +23,9 @@ import java.util.stream.Stream;
  * @param after turns the input's columns and the constants into the output
  */
 record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipeline> after) {
-  private static final int MIN_COPIES = 13;
+  /** Up to here the limit on an epoch's events bounds the copies well enough. */
+ private static final int MIN_COPIES = 33;
+
   private static final int MAX_COPIES = 4096;
 
   /** These do not always evaluate all their arguments. */

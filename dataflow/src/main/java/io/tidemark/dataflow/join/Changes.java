@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.join;
 
+import io.tidemark.dataflow.bytes.Slices;
+
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.RowFormat;
@@ -16,8 +18,12 @@ import java.util.List;
 final class Changes {
   static final int NONE = -1;
 
+  /** Rows that are longer than this are seldom equal, and cost much to compare. */
+  private static final int MAX_NARROW_BYTES = 40;
+
   private final RowFormat format;
   private final KeyCodec keyCodec;
+ private final boolean allowsRepeats;
   private final int[] nullRejectingColumns;
   private final KeyTable distinctRows = new KeyTable();
   private final KeyTable distinctKeys = new KeyTable();
@@ -41,7 +47,9 @@ final class Changes {
   /** For each change, the next one with its key. */
   int[] next = {};
 
-  Changes(List<SqlType> types, List<Integer> key, boolean nullsMatch) {
+  /** Makes changes in which a row may occur more than once if the side allows repeats. */
+  Changes(List<SqlType> types, List<Integer> key, boolean nullsMatch, boolean allowsRepeats) {
+    this.allowsRepeats = allowsRepeats;
     format = new RowFormat(types, key);
     keyCodec = KeyCodec.of(types, key);
     nullRejectingColumns =
@@ -92,6 +100,14 @@ final class Changes {
     numbers = Scratch.atLeast(numbers, input.size());
     inputRows = Scratch.atLeast(inputRows, input.size());
     weights = Scratch.atLeast(weights, input.size());
+    if (allowsRepeats && areWideAndDiffer(input.keys)) {
+      for (int row = 0; row < input.size(); row++) {
+        inputRows[row] = row;
+        weights[row] = Counts.read(input.values, row);
+      }
+      rows.select(input.keys, inputRows, input.size());
+      return;
+    }
     Arrays.fill(weights, 0, input.size(), 0);
     distinctRows.clear();
     distinctRows.intern(input.keys, numbers);
@@ -106,6 +122,16 @@ final class Changes {
       size += weights[number] == 0 ? 0 : 1;
     }
     rows.select(input.keys, inputRows, size);
+  }
+
+  /** Judges by neighbours, which finds a flood of equal rows. */
+  private static boolean areWideAndDiffer(BytesVector rows) {
+    for (int row = 1; row < rows.size; row++) {
+      if (rows.lengths[row] <= MAX_NARROW_BYTES || Slices.equal(rows, row - 1, rows, row)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void chain() {

@@ -35,7 +35,7 @@ public final class Expansion {
       List<SqlType> inputTypes, Rel.Values values, TableId backlog, Allowance allowance) {
     this.backlog = new Backlog(backlog);
     this.allowance = allowance;
-    changes = new Changes(inputTypes, List.of(), true);
+    changes = new Changes(inputTypes, List.of(), true, false);
     width = inputTypes.size();
     copies = values.rows().size();
     constants = Batch.vectorsOf(values.types());

@@ -37,7 +37,7 @@ final class Side {
     this.format = new RowFormat(types, key);
 
     this.table = table;
-    this.changes = new Changes(types, key, nullsMatch);
+    this.changes = new Changes(types, key, nullsMatch, table instanceof RowLog);
     this.firstColumn = firstColumn;
     this.width = types.size();
     this.alone = alone;

@@ -1,5 +1,10 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.topn.SingleLeader;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import io.tidemark.storage.ShardWriter;
+
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.graph.Schedule;
@@ -13,13 +18,20 @@ import java.util.function.BiConsumer;
 
 /** Runs a short top-N for each partition, whose lists may be its view's table. */
 final class ListingRunner implements NodeRunner {
-  private final ListedTopN lists;
+  private interface Lists {
+    void process(Records input, ShardWriter state, @Nullable Consumer<Batch> output);
+  }
+
+  private final Lists lists;
   private final BiConsumer<Batch, Audience> publisher;
 
   ListingRunner(Schedule.Task task, Node.Listing node) {
     Reserve reserve =
         node.reserveKey().map(key -> new Reserve(node.topN(), key, node.reserve())).orElse(null);
-    lists = new ListedTopN(node.topN(), node.table(), reserve);
+    lists =
+        node.appends() && SingleLeader.suits(node.topN())
+            ? new SingleLeader(node.topN(), node.table())::process
+            : new ListedTopN(node.topN(), node.table(), reserve)::process;
     if (task.isStored()) {
       PipelineRunner columns = new PipelineRunner(task.graph().output());
       StoredLayout layout = StoredLayout.of(task.graph());

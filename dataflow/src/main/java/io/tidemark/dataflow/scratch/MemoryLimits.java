@@ -6,14 +6,14 @@ package io.tidemark.dataflow.scratch;
  * @param loadBytes about how much a building view loads from one table of one shard in an epoch
  */
 public record MemoryLimits(ScratchBudget scratch, FanOutBudget fanOut, long loadBytes) {
-  /** More would make an epoch last for seconds. */
-  private static final long MAX_FAN_OUT_BYTES = 256 << 20;
+  /** More would make an epoch last for seconds, since three copies may store each row. */
+ private static final long FAN_OUT_BYTES_PER_CORE = 6 << 20;
 
   public static MemoryLimits ofThisProcess() {
     long heap = Runtime.getRuntime().maxMemory();
     return new MemoryLimits(
         new ScratchBudget(heap / 6),
-        new FanOutBudget(Math.min(heap / 8, MAX_FAN_OUT_BYTES)),
+        new FanOutBudget(Math.min(heap / 8, FAN_OUT_BYTES_PER_CORE * Runtime.getRuntime().availableProcessors())),
         2 << 20);
   }
 }

@@ -1,0 +1,41 @@
+# Operators whose work is far larger than their input
+
+## The problem and the choice
+
+Four small inputs killed nodes or stopped all commits: table rows that expire together, a million ties in a ranking, a hop
+of 288 steps, and a comparison with an average. Each now does a bounded part in each epoch and keeps its place in its own
+tables. Its view refuses reads meanwhile. If that lasts over a second, its sources wait (`Lag`, `Backpressure`).
+
+| input | before | now |
+| --- | --- | --- |
+| Expiries of rows that can be retracted | All at once, because a retraction must find its row as the output has it | The agenda has its own clock, which stands at the last key taken. A change is scheduled as of that clock (`RowAgenda`). |
+| Over 1,024 leaders in a partition | All were read twice and tallied on the heap in each epoch | Segments of about 256 rows, each with a summary and the ranking as of which it is shown (`LongLists`) |
+| A cross join with over 32 constants | A copy of the pipeline for each, run as events were read | One operator that nets equal rows, with a backlog (`Expansion`) |
+| `x > (SELECT avg(x) …)` | Each new average paired all rows twice | The rows in order, and a scan between the old and the new bound (`BoundFilter`) |
+
+## Options that were not built
+
+None of these was timed.
+
+| option | why not |
+| --- | --- |
+| Two ordered tables for a long list, leaders descending and losers ascending | It finds the last leader, which forward scans cannot. But it handles neither offsets nor places in the output, and released views would need a migration. Segments are derived from the old table. |
+| A ranking as a join of the rows with their ranked groups | It reuses the join's backlog, but must store every row of a source where today only the leaders are stored. |
+| A stored aggregate for each step, before the hop | Its output is retractable, so `min` and `max` above it keep all values and a ranking above it all groups. |
+| Charging a hop's copies to the epoch's budget of events | The view would stay readable, but tables and other views as its input would be unbounded. |
+| Holding sources for expiries too | Their backlog does not grow with the input, and midnight would stall every view of the source. |
+
+## What failed
+
+- The first paced agenda scanned from its start in each epoch. Deleted keys stay in an ordered table until they are collected,
+  so 2 million expiries had not finished after a minute. It now stores where to start.
+- Checking each product of two counts does not prevent an overflow: a five-way join that grows slowly wraps its sum instead.
+  Each shard now adds up its heavy pairs.
+- Reading the code for long lists showed a wrong answer. A `dense_rank()` over groups that only climb forgot its losers, but a
+  leader that climbs into a tie frees a rank. New views keep all groups. Released ones refuse reads until they are replaced.
+
+## What is still unbounded
+
+- A long list that shows `row_number()` reads each segment that an epoch's changes touch, at once.
+- A table's writers are not slowed by a view's backlog.
+- The allowance counts bytes and not time, so an epoch's length depends on what the rows cost further on.
