@@ -16,8 +16,9 @@ public final class Accumulators {
    * Returns a new accumulator for a call.
    *
    * @param retractable whether rows may come with negative weights
+   * @param hashesExtremes whether the side table of a minimum or maximum is one without order
    */
-  public static Accumulator of(AggregateCall call, List<SqlType> inputTypes, boolean retractable) {
+  public static Accumulator of(AggregateCall call, List<SqlType> inputTypes, boolean retractable, boolean hashesExtremes) {
     if (call.argument() == AggregateCall.NONE) {
       return new Count();
     }
@@ -25,8 +26,10 @@ public final class Accumulators {
     return switch (call.function()) {
       case COUNT -> call.distinct() ? distinctCount(type, retractable) : new Count();
       case SUM -> call.distinct() ? new DistinctSum(type, retractable) : sum(type, retractable);
-      case MIN -> extreme(type, false, retractable);
-      case MAX -> extreme(type, true, retractable);
+      case MIN, MAX -> {
+        boolean maximum = call.function() == AggregateCall.Function.MAX;
+        yield retractable && hashesExtremes ? new HashedExtreme(type, maximum) : extreme(type, maximum, retractable);
+      }
       case COLLECT -> new Collect(call.distinct());
     };
   }

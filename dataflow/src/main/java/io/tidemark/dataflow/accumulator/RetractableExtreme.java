@@ -13,8 +13,8 @@ import java.util.BitSet;
  * The minimum or maximum of values that can be retracted. The summary is the best value in the side
  * table, which is ordered, so that a retracted winner's successor is one short scan away.
  */
-final class RetractableExtreme extends SetAccumulator {
-  private final BytesExtreme winners;
+class RetractableExtreme extends SetAccumulator {
+  final BytesExtreme winners;
   private final BitSet dethroned = new BitSet();
   private final BytesVector successor = new BytesVector();
   private final BytesVector successorCount = new BytesVector();

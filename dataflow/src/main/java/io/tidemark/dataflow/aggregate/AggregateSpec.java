@@ -14,14 +14,15 @@ import java.util.stream.IntStream;
  * @param states one call for each accumulator: the plan's calls without repeats, and hidden ones
  * @param outputs for each output column its accumulator, or {@link #FROM_KEY}
  * @param retractable whether input rows may have negative weights
+ * @param hashesExtremes false for the first layout, which keeps the values of extremes in order
  */
 public record AggregateSpec(
     List<SqlType> inputTypes,
     List<Integer> keys,
     List<AggregateCall> states,
     List<Integer> outputs,
-    boolean retractable) {
-  static final int FROM_KEY = -1;
+    boolean retractable, boolean hashesExtremes) {
+ static final int FROM_KEY = -1;
 
   /** A retractable aggregate's first state, which tells when a group is gone. */
   public static final AggregateCall ROW_COUNT =
@@ -45,7 +46,12 @@ public record AggregateSpec(
     }
     aggregate.calls().forEach(call -> outputs.add(indexIn(states, call)));
     return new AggregateSpec(
-        inputTypes, aggregate.keys(), List.copyOf(states), List.copyOf(outputs), retractable);
+        inputTypes, aggregate.keys(), List.copyOf(states), List.copyOf(outputs), retractable, true);
+  }
+
+  /** Returns the aggregate as a view with this layout version stores it. */
+  public AggregateSpec inLayout(int version) {
+    return new AggregateSpec(inputTypes, keys, states, outputs, retractable, version > 0);
   }
 
   static <T> int indexIn(List<T> distinct, T wanted) {
