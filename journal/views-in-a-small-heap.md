@@ -31,8 +31,6 @@ without a store.
 | Evicting the least recently used | Each shard visits the operators in the same order, so all of them would be evicted. |
 | One pool of operators for all lanes | A view with a few hundred changes an epoch is busy on every lane, so it bounds nothing. |
 
-## What is still unbounded
+## An epoch's output
 
-An epoch's output waits on the heap for its next stage. One change that joins with many millions of
-rows, or as many rows expiring at once before a further exchange, needs room for all of them. The
-epoch is atomic, so only parcels that can spill to disk would lift this.
+It waits on the heap for its next stage, so operators that can emit far more than they get [work in steps](bounding-bursts.md).

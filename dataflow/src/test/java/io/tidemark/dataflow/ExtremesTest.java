@@ -1,16 +1,17 @@
 package io.tidemark.dataflow;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.plan.Relation;
+import java.util.ArrayList;
 import java.util.Collections;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Comparator;
-import io.tidemark.plan.Relation;
 import java.util.Random;
-import java.util.ArrayList;
 import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Minima and maxima of sets that grow large and shrink again. */
 class ExtremesTest {
@@ -21,10 +22,24 @@ class ExtremesTest {
     Engine engine =
         new Engine(2, 1)
             .create("CREATE TABLE t (k bigint, v bigint, note text)")
-            .create("CREATE MATERIALIZED VIEW v AS SELECT k, min(v), max(v), min(note) AS first FROM t GROUP BY k");
+            .create(
+                "CREATE MATERIALIZED VIEW v AS SELECT k, min(v), max(v), min(note) AS first FROM t GROUP BY k");
     Relation.View made = (Relation.View) engine.relation("v");
-    engine.adopt(engine.catalog().updating(
-        new Relation.View(made.id(), "v", made.columns(), made.definition(), made.plan(), made.options(), List.of(), false, Map.of(), layoutVersion)));
+    engine.adopt(
+        engine
+            .catalog()
+            .updating(
+                new Relation.View(
+                    made.id(),
+                    "v",
+                    made.columns(),
+                    made.definition(),
+                    made.plan(),
+                    made.options(),
+                    List.of(),
+                    false,
+                    Map.of(),
+                    layoutVersion)));
     Relation table = engine.relation("t");
     for (int epoch = 60; epoch >= 0; epoch--) {
       List<List<String>> rows = new ArrayList<>(engine.contents(table.id()));
@@ -33,11 +48,15 @@ class ExtremesTest {
       } else {
         rows.sort(Comparator.comparing(row -> Long.valueOf(row.get(1))));
       }
-      int gone = epoch == 0 ? rows.size() : Math.min(rows.size(), random.nextInt(epoch < 20 ? 400 : 20));
+      int gone =
+          epoch == 0 ? rows.size() : Math.min(rows.size(), random.nextInt(epoch < 20 ? 400 : 20));
       engine.change(table, rows.subList(0, gone), -1);
       List<List<String>> added =
           Stream.generate(() ->
-                  List.of("" + random.nextInt(1 + random.nextInt(5)), "" + random.nextInt(5000), "a".repeat(random.nextInt(50) == 0 ? 400 : 9) + random.nextInt(900)))
+                  List.of(
+                      "" + random.nextInt(1 + random.nextInt(5)),
+                      "" + random.nextInt(5000),
+                      "a".repeat(random.nextInt(50) == 0 ? 400 : 9) + random.nextInt(900)))
               .limit(epoch == 0 ? 0 : epoch % 7 == 0 ? 600 : 10)
               .toList();
       engine.change(table, added, 1).commit();

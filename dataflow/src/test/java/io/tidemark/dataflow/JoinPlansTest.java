@@ -50,6 +50,7 @@ class JoinPlansTest {
         "SELECT d.t, sum(100 / (e.k - 11)) FROM e JOIN dim d USING (k) GROUP BY 1",
         "SELECT a.q, b.t FROM e a JOIN bag b ON a.k = b.k AND " + NEAR,
         "SELECT a.q, b.t FROM bag a LEFT JOIN e b ON " + NEAR,
+        "SELECT a.q, b.q n FROM (SELECT k, q, ts::timestamptz FROM e) a JOIN (SELECT k, q, ts::timestamptz FROM bag) b ON a.k = b.k AND b.ts > a.ts - INTERVAL '4000 days' AND b.ts < a.ts",
         "SELECT q FROM bag a WHERE NOT EXISTS (SELECT FROM e b WHERE a.k = b.k AND b.ts > a.ts AND b.ts - a.ts < INTERVAL '5 s')",
         "SELECT q FROM e a WHERE EXISTS (SELECT FROM bag b WHERE a.k = b.k AND a.ts + INTERVAL '2 s' <= b.ts AND a.ts >= b.ts - INTERVAL '9 s')"
       })

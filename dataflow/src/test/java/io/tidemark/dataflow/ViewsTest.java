@@ -74,7 +74,8 @@ class ViewsTest {
         IntStream.range(0, 500)
             .mapToObj(i -> "%d,%d,%d".formatted(i, i % 2, i))
             .toArray(String[]::new);
-    // The table, two groups, the distinct values but for the ten that fail, and two tries of nine nodes.
+    // The table, two groups, the distinct values but for the ten that fail, and two tries of nine
+    // nodes.
     assertThat(engine.insert("t", rows).commit().storedRows()).isEqualTo(500 + 2 + 490 + 2 * 9);
     assertThat(engine.delete("t", rows).commit().storedRows()).isZero();
   }

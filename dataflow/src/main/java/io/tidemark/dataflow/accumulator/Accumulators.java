@@ -18,7 +18,8 @@ public final class Accumulators {
    * @param retractable whether rows may come with negative weights
    * @param hashesExtremes whether the side table of a minimum or maximum is one without order
    */
-  public static Accumulator of(AggregateCall call, List<SqlType> inputTypes, boolean retractable, boolean hashesExtremes) {
+  public static Accumulator of(
+      AggregateCall call, List<SqlType> inputTypes, boolean retractable, boolean hashesExtremes) {
     if (call.argument() == AggregateCall.NONE) {
       return new Count();
     }
@@ -28,7 +29,9 @@ public final class Accumulators {
       case SUM -> call.distinct() ? new DistinctSum(type, retractable) : sum(type, retractable);
       case MIN, MAX -> {
         boolean maximum = call.function() == AggregateCall.Function.MAX;
-        yield retractable && hashesExtremes ? new HashedExtreme(type, maximum) : extreme(type, maximum, retractable);
+        yield retractable && hashesExtremes
+            ? new HashedExtreme(type, maximum)
+            : extreme(type, maximum, retractable);
       }
       case COLLECT -> new Collect(call.distinct());
     };

@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.accumulator;
 
-import io.tidemark.types.SqlType;
 import io.tidemark.storage.ShardWriter;
-import io.tidemark.types.BytesVector;
 import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link RetractableExtreme} whose side table holds {@link ValueTries}. */

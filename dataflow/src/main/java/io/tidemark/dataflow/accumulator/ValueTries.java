@@ -1,17 +1,17 @@
 package io.tidemark.dataflow.accumulator;
 
 import io.tidemark.dataflow.bytes.Counts;
-import io.tidemark.storage.ShardWriter;
-import java.util.Arrays;
-import java.util.List;
-import io.tidemark.types.codec.Hashing;
-import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.types.codec.Varints;
-import io.tidemark.types.BytesVector;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Words;
-import java.util.ArrayList;
+import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.codec.Hashing;
+import io.tidemark.types.codec.Varints;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +45,7 @@ final class ValueTries {
   /** A node that changes reach. */
   private static final class Visit {
     final int number;
- final int group;
+    final int group;
     final @Nullable Visit parent;
     final int depth;
     final int step;
@@ -56,7 +56,7 @@ final class ValueTries {
     byte @Nullable [][] smallest;
 
     Visit(int number, int group, @Nullable Visit parent, int step) {
- this.number = number;
+      this.number = number;
       this.group = group;
       this.parent = parent;
       this.step = step;
@@ -112,7 +112,7 @@ final class ValueTries {
 
   /** Stores all changes, a level of all tries at a time, so that their look-ups overlap. */
   void apply(ShardWriter state, TableId table, Outcome outcome) {
-    
+
     for (int from = 0, to; from < visits.size(); from = to) {
       to = visits.size();
       level.clear();
@@ -217,7 +217,8 @@ final class ValueTries {
     int start = changes.starts[change];
     int length = changes.lengths[change];
     for (int entry = 0; entry < size; entry++) {
-      if (lengths[entry] == length && Words.equal(arrays[entry], starts[entry], changes.data, start, length)) {
+      if (lengths[entry] == length
+          && Words.equal(arrays[entry], starts[entry], changes.data, start, length)) {
         counts[entry] += weights[change];
         return;
       }
@@ -255,11 +256,20 @@ final class ValueTries {
         bestWord = word;
       }
     }
-    return size == 0 ? new byte[0] : Arrays.copyOfRange(arrays[best], starts[best], starts[best] + lengths[best]);
+    return size == 0
+        ? new byte[0]
+        : Arrays.copyOfRange(arrays[best], starts[best], starts[best] + lengths[best]);
   }
 
   private boolean precedes(int a, int b) {
-    return Arrays.compareUnsigned(arrays[a], starts[a], starts[a] + lengths[a], arrays[b], starts[b], starts[b] + lengths[b]) < 0;
+    return Arrays.compareUnsigned(
+            arrays[a],
+            starts[a],
+            starts[a] + lengths[a],
+            arrays[b],
+            starts[b],
+            starts[b] + lengths[b])
+        < 0;
   }
 
   private void writeLeaf(int number) {

@@ -21,8 +21,9 @@ public record AggregateSpec(
     List<Integer> keys,
     List<AggregateCall> states,
     List<Integer> outputs,
-    boolean retractable, boolean hashesExtremes) {
- static final int FROM_KEY = -1;
+    boolean retractable,
+    boolean hashesExtremes) {
+  static final int FROM_KEY = -1;
 
   /** A retractable aggregate's first state, which tells when a group is gone. */
   public static final AggregateCall ROW_COUNT =

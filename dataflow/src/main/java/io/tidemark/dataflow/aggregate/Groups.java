@@ -47,7 +47,8 @@ final class Groups {
     this.spec = spec;
     accumulators =
         spec.states().stream()
-            .map(call -> Accumulators.of(call, spec.inputTypes(), spec.retractable(), spec.hashesExtremes()))
+            .map(call ->
+                Accumulators.of(call, spec.inputTypes(), spec.retractable(), spec.hashesExtremes()))
             .toArray(Accumulator[]::new);
     errors = Accumulators.extreme(SqlType.TEXT, false, spec.retractable());
   }

@@ -261,7 +261,8 @@ final class ViewCompiler {
     Input inPlace =
         new Input(rows, new Placement.ByColumns(aggregate.keys().stream().limit(1).toList()));
     Input input = inPlace.isInPlace() ? inPlace : gathered(rows, aggregate.keys());
-    AggregateSpec spec = AggregateSpec.of(aggregate, input.traits().retractable()).inLayout(view.layoutVersion());
+    AggregateSpec spec =
+        AggregateSpec.of(aggregate, input.traits().retractable()).inLayout(view.layoutVersion());
     Node.Grouping node = new Node.Grouping(input, spec, newTable(false), nextPart);
     nextPart += spec.sideTableCount();
     return add(node, aggregate.types(), traitsOf(node));

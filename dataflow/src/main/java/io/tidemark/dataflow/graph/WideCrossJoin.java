@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  */
 record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipeline> after) {
   /** Up to here the limit on an epoch's events bounds the copies well enough. */
- private static final int MIN_COPIES = 33;
+  private static final int MIN_COPIES = 33;
 
   private static final int MAX_COPIES = 4096;
 

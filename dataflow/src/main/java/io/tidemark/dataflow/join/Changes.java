@@ -1,11 +1,10 @@
 package io.tidemark.dataflow.join;
 
-import io.tidemark.dataflow.bytes.Slices;
-
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.bytes.Slices;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
@@ -23,7 +22,7 @@ final class Changes {
 
   private final RowFormat format;
   private final KeyCodec keyCodec;
- private final boolean allowsRepeats;
+  private final boolean allowsRepeats;
   private final int[] nullRejectingColumns;
   private final KeyTable distinctRows = new KeyTable();
   private final KeyTable distinctKeys = new KeyTable();

@@ -1,10 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.topn.SingleLeader;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import io.tidemark.storage.ShardWriter;
-
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.graph.Schedule;
@@ -12,9 +7,13 @@ import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.topn.ListedTopN;
 import io.tidemark.dataflow.topn.Reserve;
+import io.tidemark.dataflow.topn.SingleLeader;
+import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a short top-N for each partition, whose lists may be its view's table. */
 final class ListingRunner implements NodeRunner {

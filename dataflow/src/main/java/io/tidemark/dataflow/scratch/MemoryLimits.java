@@ -7,13 +7,15 @@ package io.tidemark.dataflow.scratch;
  */
 public record MemoryLimits(ScratchBudget scratch, FanOutBudget fanOut, long loadBytes) {
   /** More would make an epoch last for seconds, since three copies may store each row. */
- private static final long FAN_OUT_BYTES_PER_CORE = 6 << 20;
+  private static final long FAN_OUT_BYTES_PER_CORE = 6 << 20;
 
   public static MemoryLimits ofThisProcess() {
     long heap = Runtime.getRuntime().maxMemory();
     return new MemoryLimits(
         new ScratchBudget(heap / 6),
-        new FanOutBudget(Math.min(heap / 8, FAN_OUT_BYTES_PER_CORE * Runtime.getRuntime().availableProcessors())),
+        new FanOutBudget(
+            Math.min(
+                heap / 8, FAN_OUT_BYTES_PER_CORE * Runtime.getRuntime().availableProcessors())),
         2 << 20);
   }
 }

@@ -1,19 +1,19 @@
 package io.tidemark.dataflow.topn;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import java.util.Arrays;
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.bytes.Slices;
+import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.dataflow.exchange.PartitionedChanges;
-import io.tidemark.storage.TableId;
-import io.tidemark.types.codec.Varints;
 import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.plan.Rel;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
-import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.plan.Rel;
-import io.tidemark.dataflow.bytes.Words;
-import io.tidemark.storage.ShardWriter;
-import io.tidemark.dataflow.bytes.Slices;
+import io.tidemark.types.codec.Varints;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the first row of each partition of an input that only appends, as deduplication and {@code
@@ -64,7 +64,9 @@ public final class SingleLeader {
 
   private int bestChangeOf(int partition) {
     int best = changes.first[partition];
-    for (int next = changes.next[best]; next != PartitionedChanges.NONE; next = changes.next[next]) {
+    for (int next = changes.next[best];
+        next != PartitionedChanges.NONE;
+        next = changes.next[next]) {
       best = Slices.compare(changes.rows(), next, best) < 0 ? next : best;
     }
     return best;
