@@ -92,7 +92,7 @@ logged. With 216 MB of live data (`-Dshrink=5`), bytes written for each row fell
 compaction from 105 to 68 ns. The files were 2.6 times the live data instead of 2.0. A fixed floor would have kept that ratio high
 for ever on a quiet node. With 1.08 GB of live data the floor did not matter at this benchmark's rate.
 
-The allowance first aimed right at the limits: 1.96 times the live data in simulated time, and 2.79 with a pin. A real cluster with
+The floor is now [20 s](write-path.md#the-logs-size). The allowance first aimed right at the limits: 1.96 times the live data in simulated time, and 2.79 with a pin. A real cluster with
 small tables then reached 2.20 and 3.13. My guess is the seconds by which the horizon and the compactor trail, so the allowance now
 leaves room for them. In simulated time that gives 1.85 and 2.69, for 40.4 bytes written a row instead of 38.3. A cluster at the
 standard load then had [1.82 and 2.71](../docs/storage.md#pins-at-the-standard-load).

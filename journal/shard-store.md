@@ -97,5 +97,5 @@ The test of that limit first measured 2.7 times. Checkpoints of copies whose hor
 nothing, and segments that were still empty made the log's allowance too large. Another test showed that a few surviving rows
 could hold a large slab, depending on what addresses `malloc` returned. The allocator now prefers the oldest slab.
 
-State larger than memory is in [eviction.md](eviction.md), long pins in [archives.md](archives.md), and shared compaction in
+A third pass, with smaller rows, is in [write-path.md](write-path.md). State larger than memory is in [eviction.md](eviction.md), long pins in [archives.md](archives.md), and shared compaction in
 [who-compacts.md](who-compacts.md).

@@ -56,10 +56,28 @@ so no losing code had to be removed.
 With 4,096 shards, each shard's first hundred rows are all sellers, and all their changes went to one shard. Above 512 shards the
 candidates therefore pass one more filter, in the square root of the shards (de502ab).
 
-## Not built
+## A threshold for all shards
 
-A threshold shared by all shards would cut the 36,000 rows to a few hundred. When it proves too
-tight, though, the shards must be asked again within the epoch, and that adds stages to every epoch.
+With epochs of 80 ms, D was the largest single cost of the write path. Its 40,000 candidate changes come in every epoch, however short.
+A shared threshold cuts them to a few hundred. It was first left out because shards must be asked again within the epoch when it proves too
+tight, and that takes two more stages in every epoch. They are nearly empty, and replace one in which a single lane worked for milliseconds.
+
+1. Each shard's `CandidateFilter` runs as before.
+2. `SharedThreshold` sees what they pass on. It picks a threshold among the rows that the epoch added, so it reads no other operator's
+   state, and keeps a count of rows that are known to lie before it.
+3. When it imposes a threshold, shards retract their candidates after it. When the count falls under the limit, it lifts the threshold, and they read their input again.
+4. `CandidateMerge` gets the rows of 1 and of 3.
+
+No table was renumbered, so released views take it up as they are. Each lifting asks for eight times the spare rows before the next try. It is
+off while a view loads, since a shard that read its input again would then see rows that have yet to come.
+
+| [The write path's driver](write-path.md), on a busy machine | before | after (310d69ac) |
+| --- | --- | --- |
+| Samples in the filters and the merge, ns for each event | 100 | 11 |
+| Bytes of delta for each event | 22.6 | 19.1 |
+
+It does nothing for `ORDER BY updated_at DESC`, whose new rows pass any threshold. There it first cost a sort and 256 messages in every
+epoch, so it is now tried only in the 1st, 2nd, 4th and so on of the crowded epochs in a row. Clusters of over 512 shards still use the second filter instead.
 
 ## Input that never retracts
 
