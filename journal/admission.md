@@ -42,6 +42,21 @@ From a cold start into 1 million events and 50,000 queries a second on 8 cores o
 | the throttle (d2c1bdf) | 1,200,021; 554,751; 736,461 | 43, 33, 38 s | 46, 30, 34 s |
 | the queue | 70, 75, 60 | 3 s each | 29, 35, 32 s |
 
+## After a spike, a pause and a restart
+
+These are small runs of `bench overload`, one each, and not the standard load. Three nodes and the clients shared three CPUs of a very busy machine,
+with 20,000 generated events a second. The compilers alone kept those CPUs full for about a minute after each start. Every answer was right.
+
+| scenario | clients | refusals | fresh again after | answered a second |
+| --- | --- | --- | --- | --- |
+| `spike`, from 5,000 to 50,000 queries | retry at once | none | at once; the worst lag was 2.1 s | 18,826 on average |
+| `pause`, 3,000 queries | pgjdbc with TLS, retry after 50 ms | a few, as the pause ended | 17 s | 2,974 in the worst 5 s |
+| `restart`, 3,000 queries | retry at once | ended 0.2 s after the nodes were ready | **not within the 50 s that were left** | **2,829** in the worst 5 s |
+
+The restart's tables were 17 s behind before the kill already, and the lag was falling fast at the end. The spike's p99 of answered queries was
+**41 s** against a target of 50 ms. Latency counts from when a query was due, so what a gateway cannot answer now waits in the client, where
+it used to be refused and forgotten. That target can be met only by gateways that can answer the whole spike.
+
 ## The first design: a throttle
 
 The runs before [the spike](#a-spike-at-the-standard-load) shared a 32-core machine whose load was 100 to 200. CPU times are inflated by that, and latencies say little.
