@@ -55,6 +55,19 @@ next fetch always took the connection first, and a reader stayed with a deposed 
 A request times out only when no byte has come for 5 s, and fetches are sized to take a quarter of a second. Before, 8 MiB had to come within
 5 s, so a link of 24 Mbit/s, shared by three nodes, never delivered anything.
 
+## What an unrelated view saw
+
+`KafkaLimitsTest` follows a small view beside each hard input. On a busy machine, with the broker and three nodes on three cores, it trailed by at most
+0.6 s on nodes of 1 GiB and 1.2 s on nodes of 8 GiB, except beside 1,000 partitions: 3.0 to 4.2 s. I blamed the broker, which had just created them.
+A profile showed the leader instead. For each partition that it might move, it summed the costs of all of that worker's partitions. It now keeps those sums, and the next run gave 1.4 s.
+
+## What is left
+
+- At low rates a fetch's fixed cost dominates. `bench sources --rate 400000` on a very busy machine, one run each, gave 1,670 to 3,190 ns an event as they arrive against
+  1,350 to 1,730 at d2c1bdf, and 390 to 440 against 290 to 390 on a backlog. That is one lane, so it fetches every 20 ms where it fetched every 50; a worker with several
+  lanes fetches less often than before. Two fetches an epoch instead of four would save about half of that cost. I have not measured what it does to freshness.
+- Snappy without Kafka's usual framing is unpacked whole by its library, outside the budget. It shrinks text at most about twenty times.
+
 ## A worker that cannot reach Kafka
 
 A reading says whether its worker gets no answer for a partition. The leader then takes that source's partitions from the worker, if another

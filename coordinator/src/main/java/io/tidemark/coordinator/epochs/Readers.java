@@ -62,6 +62,7 @@ public final class Readers {
     final Member member;
     final int position;
     final List<Partition> partitions = new ArrayList<>();
+    final Map<RelationId, Double> costBySource = new HashMap<>();
     double cost;
 
     Load(Member member, int position) {
@@ -74,17 +75,20 @@ public final class Readers {
     }
 
     double share(RelationId source) {
-      return partitions.stream()
-              .filter(partition -> partition.source.equals(source))
-              .mapToDouble(partition -> partition.cost)
-              .sum()
-          / member.weight();
+      return costBySource.getOrDefault(source, 0.0) / member.weight();
     }
 
     void add(Partition partition) {
       partition.wanted = member.node();
       partitions.add(partition);
       cost += partition.cost;
+      costBySource.merge(partition.source, partition.cost, Double::sum);
+    }
+
+    void remove(Partition partition) {
+      partitions.remove(partition);
+      cost -= partition.cost;
+      costBySource.merge(partition.source, -partition.cost, Double::sum);
     }
   }
 
@@ -211,8 +215,7 @@ public final class Readers {
       }
     }
     if (best != null) {
-      from.partitions.remove(best);
-      from.cost -= best.cost;
+      from.remove(best);
       bestTo.add(best);
     }
     return best != null;
