@@ -10,7 +10,7 @@ tables. Its view refuses reads meanwhile. If that lasts over a second, its sourc
 | --- | --- | --- |
 | Expiries of rows that can be retracted | All at once, because a retraction must find its row as the output has it | The agenda has its own clock, which stands at the last key taken. A change is scheduled as of that clock (`RowAgenda`). |
 | Over 1,024 leaders in a partition | All were read twice and tallied on the heap in each epoch | Segments of about 256 rows, each with a summary and the ranking as of which it is shown (`LongLists`) |
-| A cross join with over 32 constants | A copy of the pipeline for each, run as events were read | One operator that nets equal rows, with a backlog (`Expansion`) |
+| A cross join with over 32 constants | A copy of the pipeline for each, run as events were read | One operator that nets equal rows, with a backlog (`Expansion`). Sums and counts are first added up for each step (`EagerAggregation`). |
 | `x > (SELECT avg(x) …)` | Each new average paired all rows twice | The rows in order, and a scan between the old and the new bound (`BoundFilter`) |
 
 ## Options that were not built
@@ -21,7 +21,7 @@ None of these was timed.
 | --- | --- |
 | Two ordered tables for a long list, leaders descending and losers ascending | It finds the last leader, which forward scans cannot. But it handles neither offsets nor places in the output, and released views would need a migration. Segments are derived from the old table. |
 | A ranking as a join of the rows with their ranked groups | It reuses the join's backlog, but must store every row of a source where today only the leaders are stored. |
-| A stored aggregate for each step, before the hop | Its output is retractable, so `min` and `max` above it keep all values and a ranking above it all groups. |
+| An aggregate for each step before every hop | Its output is retractable, so `min` and `max` above it keep all values and a ranking above it all groups. Only wide hops of sums and counts have one. |
 | Charging a hop's copies to the epoch's budget of events | The view would stay readable, but tables and other views as its input would be unbounded. |
 | Holding sources for expiries too | Their backlog does not grow with the input, and midnight would stall every view of the source. |
 

@@ -183,7 +183,7 @@ class BurstsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT date_bin('5 minutes', ts, '2000-01-01') - hop * INTERVAL '5 minutes' w, k, count(*), sum(n * hop) FROM e CROSS JOIN generate_series(0, 287) hop GROUP BY 1, 2",
+        "SELECT date_bin('5 minutes', ts, '2000-01-01') - hop * INTERVAL '5 minutes' w, k, count(*), max(n * hop) FROM e CROSS JOIN generate_series(0, 287) hop GROUP BY 1, 2",
         "SELECT hop, sum(id / k) FROM generate_series(1, 300) hop JOIN t ON k * hop > 9 GROUP BY 1"
       })
   void aWideHopIsWorkedOffInSteps(String query) {
@@ -193,6 +193,17 @@ class BurstsTest {
     assertBehind();
     engine.delete("t", rows[1]);
     assertRight();
+  }
+
+  @Test
+  void theSumsOfAHopAreCopiedInsteadOfItsEvents() {
+    view(
+        """
+        SELECT date_bin('5 minutes', ts, '2000-01-01') - hop * INTERVAL '5 minutes', sum(n)
+        FROM e CROSS JOIN generate_series(0, 287) hop GROUP BY 1\
+        """);
+    engine.insert("e", rows(0, 20_000, id -> "1," + id + ",2027-01-01")).step();
+    assertThat(engine.read("v")).hasSize(288).allMatch(row -> row.endsWith(",199990000"));
   }
 
   @Test

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Aggregates facts before they are joined with a dimension, which has one row for each key. The
  * join then holds one row for each key instead of every event, and a change of the dimension moves
  * one partial result instead of all its events.
+ *
+ * <p>The steps of a wide hopping window count as a dimension too. Each step's events are then added
+ * up once, and only the sums that change are copied into all their windows.
  */
 final class EagerAggregation {
   /** These give a value for any arguments, or in the case of periods for any usable time. */
@@ -67,12 +70,23 @@ final class EagerAggregation {
     Rel input = aggregate.input();
     if (!((input instanceof Rel.Project project ? project.input() : input) instanceof Rel.Join join)
         || !(join.kind() == Rel.JoinKind.INNER || join.kind() == Rel.JoinKind.LEFT)
-        || join.condition() != null
-        || join.leftKeys().isEmpty()) {
+        || join.condition() != null) {
       return Optional.empty();
     }
-    boolean leftIsUnique = unique.identifies(join.leftKeys(), join.left());
-    boolean rightIsUnique = unique.identifies(join.rightKeys(), join.right());
+    boolean hops = join.leftKeys().isEmpty();
+    if (hops
+        && !(WideCrossJoin.of(join).isPresent()
+            && aggregate.calls().stream().allMatch(EagerAggregation::addsUp))) {
+      return Optional.empty();
+    }
+    boolean leftIsUnique =
+        hops
+            ? !ConstantJoin.rowsOf(join.left()).isEmpty()
+            : unique.identifies(join.leftKeys(), join.left());
+    boolean rightIsUnique =
+        hops
+            ? !ConstantJoin.rowsOf(join.right()).isEmpty()
+            : unique.identifies(join.rightKeys(), join.right());
     if (leftIsUnique == rightIsUnique || (leftIsUnique && join.kind() == Rel.JoinKind.LEFT)) {
       return Optional.empty();
     }
@@ -82,6 +96,14 @@ final class EagerAggregation {
             : Exprs.columnsOf(join.types());
     EagerAggregation rewrite = new EagerAggregation(join, rightIsUnique);
     return isAggregate(rewrite.facts()) ? Optional.empty() : rewrite.split(aggregate, inputs);
+  }
+
+  /**
+   * A partial extreme is retracted at each change, so each window would have to keep all of them.
+   */
+  private static boolean addsUp(AggregateCall call) {
+    return call.function() == AggregateCall.Function.SUM
+        || call.function() == AggregateCall.Function.COUNT;
   }
 
   private static boolean isAggregate(Rel rel) {
@@ -105,20 +127,14 @@ final class EagerAggregation {
     List<Integer> factKeys = factsAreLeft ? join.leftKeys() : join.rightKeys();
     factKeys.forEach(key -> keys.add(columns.get(firstFact + key)));
     List<Expr> groups = aggregate.keys().stream().map(inputs::get).toList();
-    groups.stream()
-        .filter(key -> !isOfDimension(key) && !keys.contains(key))
-        .distinct()
-        .forEach(keys::add);
-    if (!keys.stream().allMatch(key -> isOfFacts(key) && KeyCodec.isLossless(key.type()))
+    if (!groups.stream().allMatch(this::addKeys)
+        || keys.isEmpty()
+        || !keys.stream().allMatch(key -> isOfFacts(key) && KeyCodec.isLossless(key.type()))
         || !aggregate.calls().stream().allMatch(call -> addPartial(call, inputs))) {
       return Optional.empty();
     }
     List<Expr> outputs = new ArrayList<>();
-    groups.forEach(key ->
-        outputs.add(
-            isOfDimension(key)
-                ? afterJoin(key)
-                : new Expr.ColumnRef(keys.indexOf(key), key.type())));
+    groups.forEach(key -> outputs.add(keyAfterJoin(key)));
     List<AggregateCall> finals = new ArrayList<>();
     for (int i = 0; i < partials.size(); i++) {
       AggregateCall call = aggregate.calls().get(i);
@@ -153,6 +169,27 @@ final class EagerAggregation {
             range(groups.size()),
             List.copyOf(finals));
     return Optional.of(groups.isEmpty() ? withZeroCounts(total, aggregate.calls()) : total);
+  }
+
+  /** Groups the facts by their parts of a key, and returns false if nearly each would be alone. */
+  private boolean addKeys(Expr key) {
+    if (isOfDimension(key) || keys.contains(key)) {
+      return true;
+    }
+    if (Exprs.columnsRead(List.of(key)).stream().allMatch(this::isFact)) {
+      keys.add(key);
+      return true;
+    }
+    return key.children().stream()
+        .allMatch(
+            part -> (isOfDimension(part) || !(part instanceof Expr.ColumnRef)) && addKeys(part));
+  }
+
+  private Expr keyAfterJoin(Expr key) {
+    if (keys.contains(key)) {
+      return new Expr.ColumnRef(keys.indexOf(key), key.type());
+    }
+    return isOfDimension(key) ? afterJoin(key) : key.mapChildren(this::keyAfterJoin);
   }
 
   private Rel partialAggregate() {
