@@ -134,7 +134,8 @@ final class QueryCosts {
     Supplier<String> storefront = () -> "store-" + seller.get();
     Supplier<String> group =
         () -> Stream.generate(storefront).limit(5).collect(Collectors.joining(",", "{", "}"));
-    Supplier<String> hourAgo = () -> "2000-01-01 23:00:00." + random.nextInt(1_000_000);
+    String lastHour = "1970-01-01 %02d".formatted(Math.clamp(items / SELLERS, 1, HOURS) - 1);
+    Supplier<String> hourAgo = () -> lastHour + ":00:00." + random.nextInt(1_000_000);
     Access access = new Access(true, Runnable::run);
     measure("headline", queries.get(0).text(), access, 100_000, List.of());
     measure("country_board", queries.get(1).text(), access, 100_000, List.of());
@@ -145,7 +146,7 @@ final class QueryCosts {
         100_000,
         List.of(() -> "C" + random.nextInt(COUNTRIES), hourAgo));
     measure(
-        "market_chart", queries.get(3).text(), access, 20_000, List.of(() -> "2000-01-01 23:45"));
+        "market_chart", queries.get(3).text(), access, 20_000, List.of(() -> lastHour + ":45"));
     measure("storefront", queries.get(4).text(), access, 50_000, List.of(storefront));
     measure("storefront_group", queries.get(5).text(), access, 20_000, List.of(group));
     measure(

@@ -35,6 +35,7 @@ public final class Grouper implements RowSource {
   private final RowSource input;
   private final Rel.Aggregate plan;
   private final Role role;
+  private final boolean hasSets;
   private final Execution.Reservation memory;
   private final RowBuffer output;
   private Aggregation groups;
@@ -49,6 +50,7 @@ public final class Grouper implements RowSource {
     this.input = input;
     this.plan = plan;
     this.role = role;
+    this.hasSets = plan.calls().stream().anyMatch(AggregateCall::distinct);
     this.memory = execution.newReservation();
     this.output = new RowBuffer(Shape.whole(role == Role.PARTIAL ? PARTIAL_TYPES : plan.types()));
     this.groups = new Aggregation(plan);
@@ -121,7 +123,6 @@ public final class Grouper implements RowSource {
       encodedBytes = encoded.length;
       unmeasuredBytes = 0;
     }
-    boolean hasSets = plan.calls().stream().anyMatch(AggregateCall::distinct);
     memory.set(
         groups.groupCount() * BYTES_PER_GROUP_COLUMN * (2 + plan.calls().size())
             + encodedBytes * (hasSets ? SET_EXPANSION : 2));
