@@ -7,7 +7,8 @@ the planner only swaps the scanned id.
 
 ## Choices
 
-I built only the chosen form of each, so the alternatives have reasons but no figures.
+I built only the chosen form of each, so the alternatives have reasons but no figures. The second and third choice hold for indexes
+that 0.1.0 created. A new one lies in [a band of 16 shards](small-reads.md#where-indexes-lie), and any can be read backwards.
 
 - **Whole rows, not keys that point to them.** Pointers would take less space, but each row found would
   cost a read on another shard, and views without a unique key have nothing to point to.

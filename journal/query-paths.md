@@ -8,7 +8,8 @@ others. A gateway thread serves many sessions, so nothing may block it or keep i
 ## The design
 One kind of operator tree serves every query. Operators pull column batches, and return a future
 when they must wait or have worked for 16,384 rows. A prepared query keeps its trees and their
-buffers for the next run. There are three ways to reach stored rows.
+buffers for the next run. There are three ways to reach stored rows, and [small tables, bands and shared results](small-reads.md)
+refine them.
 
 | path | when | what travels |
 | --- | --- | --- |
@@ -17,7 +18,7 @@ buffers for the next run. There are three ways to reach stored rows.
 | scan | anything else | A finished plan goes out: filters, projections and a partial aggregate, sort or top-N. One page comes back, with the last key, from which any copy can go on. |
 
 A page ends after 32,768 rows, 2 MB read or 256 KB of output. A scan starts with one page in flight
-and grows to 12, so `LIMIT 1` costs one page. Pages are taken in the order in which they were asked
+and grows to 32, so `LIMIT 1` costs one page. Pages are taken in the order in which they were asked
 for, which makes a result independent of which copy was fastest.
 
 Sorts, join tables and groups count against 256 MB for a query (54000) and a third of the heap for
@@ -66,8 +67,7 @@ therefore have a hash join of their own, and number the rows that their sort yie
 views' aggregates, expressions, codecs and ordering.
 
 ## Limits
-- A range on a key column is a filter, not a bound of the read. A prefix is always read whole, so
-  seller_dashboard gets slower as a seller's hours add up.
+- A `LIMIT` does not pass through a join, so seller_dashboard gets slower as a seller's hours add up.
 - Row counts are guessed from the form of a plan, and joins run in the order in which they come.
 - Nothing spills to disk.
 - The gateway finishes a GROUP BY, and indexes a join's table, in one step each.

@@ -145,8 +145,7 @@ final class QueryCosts {
         access,
         100_000,
         List.of(() -> "C" + random.nextInt(COUNTRIES), hourAgo));
-    measure(
-        "market_chart", queries.get(3).text(), access, 20_000, List.of(() -> lastHour + ":45"));
+    measure("market_chart", queries.get(3).text(), access, 20_000, List.of(() -> lastHour + ":45"));
     measure("storefront", queries.get(4).text(), access, 50_000, List.of(storefront));
     measure("storefront_group", queries.get(5).text(), access, 20_000, List.of(group));
     measure(

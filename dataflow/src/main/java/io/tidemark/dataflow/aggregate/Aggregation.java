@@ -9,6 +9,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.Vector;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * GROUP BY for one run of a query, in memory. Each shard adds its rows and hands over a partial
@@ -19,6 +20,7 @@ public final class Aggregation {
   private final Feed feed;
   private final GroupTable table;
   private final Inbox inbox = new Inbox(1);
+  private @Nullable GroupDecoder decoder;
 
   public Aggregation(Rel.Aggregate aggregate) {
     spec = AggregateSpec.of(aggregate, false);
@@ -58,7 +60,7 @@ public final class Aggregation {
   }
 
   /**
-   * Returns the result and starts afresh.
+   * Returns the result, which is valid until the next call, and starts afresh.
    *
    * @throws SqlException if a result is out of its type's range
    */
@@ -66,7 +68,9 @@ public final class Aggregation {
     if (spec.keys().isEmpty()) {
       table.addEmptyKey();
     }
-    GroupDecoder decoder = new GroupDecoder(spec, Exprs.allColumns(spec.outputs().size()));
+    if (decoder == null) {
+      decoder = new GroupDecoder(spec, Exprs.allColumns(spec.outputs().size()));
+    }
     Batch rows = decoder.decode(table.keys(), table.states());
     table.clear();
     if (!decoder.failures().isEmpty()) {

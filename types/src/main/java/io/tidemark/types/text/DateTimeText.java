@@ -146,6 +146,10 @@ final class DateTimeText {
     long value = stored + offset * Timestamps.MICROS_PER_SECOND;
     boolean hasTime = type.kind() != SqlType.Kind.DATE;
     LocalDate date = LocalDate.ofEpochDay(hasTime ? Timestamps.dayOf(value) : value);
+    if (date.getYear() > 0 && date.getYear() <= 9999 && offset % 3600 == 0) {
+      formatUsual(date, hasTime ? Timestamps.microsOfDay(value) : -1, zoned, offset / 3600, into);
+      return;
+    }
     StringBuilder text = new StringBuilder(MAX_TEXT_BYTES);
     pad(text, date.getYear() > 0 ? date.getYear() : 1 - date.getYear(), 4).append('-');
     pad(text, date.getMonthValue(), 2).append('-');
@@ -157,6 +161,49 @@ final class DateTimeText {
       appendOffset(text, offset);
     }
     into.add(text.append(date.getYear() > 0 ? "" : " BC").toString());
+  }
+
+  /**
+   * Writes a value whose fields all have their usual widths straight into the vector. A chart has a
+   * time in every row.
+   *
+   * @param micros the time of day, or -1 for none
+   */
+  private static void formatUsual(
+      LocalDate date, long micros, boolean zoned, int hoursAhead, BytesVector into) {
+    into.reserveBytes(MAX_TEXT_BYTES);
+    byte[] text = into.data;
+    int at = pair(text, pair(text, into.used, date.getYear() / 100), date.getYear() % 100);
+    at = field(text, field(text, at, '-', date.getMonthValue()), '-', date.getDayOfMonth());
+    if (micros >= 0) {
+      int seconds = (int) (micros / Timestamps.MICROS_PER_SECOND);
+      int fraction = (int) (micros % Timestamps.MICROS_PER_SECOND);
+      at = field(text, at, ' ', seconds / 3600);
+      at = field(text, field(text, at, ':', seconds / 60 % 60), ':', seconds % 60);
+      if (fraction != 0) {
+        at = field(text, at, '.', fraction / 10_000);
+        at = pair(text, pair(text, at, fraction / 100 % 100), fraction % 100);
+        while (text[at - 1] == '0') {
+          at--;
+        }
+      }
+    }
+    if (zoned) {
+      at = field(text, at, hoursAhead < 0 ? '-' : '+', Math.abs(hoursAhead));
+    }
+    into.addWritten(at - into.used);
+  }
+
+  private static int field(byte[] text, int at, char separator, int value) {
+    text[at] = (byte) separator;
+    return pair(text, at + 1, value);
+  }
+
+  /** Writes two digits, and returns where they end. */
+  private static int pair(byte[] text, int at, int value) {
+    text[at] = (byte) ('0' + value / 10);
+    text[at + 1] = (byte) ('0' + value % 10);
+    return at + 2;
   }
 
   /** Appends a sign and hours, and minutes and seconds only as far as there are any. */

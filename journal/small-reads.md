@@ -1,0 +1,96 @@
+# What a dashboard's read costs
+
+## The problem, and today's choice
+
+Only a look-up by a whole key or a leading `bigint` was fast. Anything else asked all 256 shards, page by page, at the lowest priority:
+the top 10 of a 40-row view ran 175 times a second on 8 cores, where PostgreSQL ran it 168,000 times. A read should cost by the workers
+that it asks and the rows that it needs. There are no statistics, and a view is placed before it has a row.
+
+| what is read | how |
+| --- | --- |
+| A prefix of a view's key | Its groups lie in a band of 8 neighbouring shards, or in one if the rest of the key is periods of time. |
+| A range or a page of an index | The index lies in one band of 16 shards, which are merged a few rows at a time, forwards or backwards. |
+| Anything else that needs at most 8,192 rows | A sweep: in place, or one request for each worker. The store's directory names the shards that have the table. |
+| More than that | Pages, each of which goes through as many of a worker's shards as it has room for. |
+
+Sweeps and small results are kept in one cache for each node. An entry names the earliest epoch that is known to have the same rows,
+so nothing is invalidated and no clock is involved.
+
+## Where groups lie
+
+One placement must suit `GROUP BY storefront, country`, with 500,000 values in front, and `GROUP BY kind, item`, with two.
+
+| option | a prefix costs | a first column with few values | built |
+| --- | --- | --- | --- |
+| By all columns (0.1.0, for text) | every shard | spreads | yes, and old views keep it |
+| By the first column (0.1.0, for `bigint`) | one seek | all work in a few shards | yes, as an option |
+| A band of 16 | 16 seeks | 16 shards for each value | yes, in "Make reads cost by their rows and workers, not by shards" (e35bb882) |
+| **A band of 8** | 8 seeks | 8 shards for each value | yes |
+| Spread a prefix once it has grown | one seek | spreads | no: the sender would have to know which keys have moved |
+
+`QueryCosts` with 2 million items on the real store, in place, keys drawn evenly, on a machine with a load of 50 to 75 on 32 cores. One run each.
+
+| µs for each query | band of 16 | band of 8 |
+| --- | --- | --- |
+| storefront | 61 | 46 |
+| storefront_group, five prefixes | 164 | 110 |
+| seller_page, whose band is 16 in both, and so shows the noise | 27 | 18 |
+
+The last row moved as much as the others, so these runs alone do not prove the gain. The seeks' share of the profile fell from 60% to 52%.
+
+I guessed 0.5 µs for a seek, and so began with 16. A cold one took 1.7 µs, mostly in the key index's branches and leaf, and seeks were 60%
+of the dashboards' profile. Eight is the least that gives each of 8 cores a shard when one value has all the events.
+
+Periods are left out of the spreading because only the present one gets events: it would cost seeks and spread nothing. That also leaves
+`seller_hourly` where it was. The price of a band is that a view over such a view, which groups or joins by the first column, needs an exchange.
+
+A first column with few values makes huge prefixes, and those are now look-ups. An aggregate or a top-N over one starts as a look-up,
+and changes to a scan at the shards after 50,000 units of work.
+
+## Where indexes lie
+
+With hashed shards a range must seek in every one, so only fewer shards make it cheaper. I considered keeping the head of each index merged
+in the cache instead. That serves the first 50 pages and no others, and is rebuilt from all shards in every epoch. A band serves any page.
+Its price is that one index can use only 16 lanes, which a large cluster will notice, and that a descending index now needs an exchange.
+
+## Sharing
+
+The cache starts a new generation when half of it is full. Caffeine's policy favours what was often used, which here is what past epochs left.
+A look-up whose parameters seldom repeat stops trying for 8,192 runs, since a miss costs a copy of the result.
+
+`TableDirectory` learns of changes from each epoch's undo runs. A node may reuse a result in a later epoch only if it holds every shard that
+could have the table. Otherwise it shares within the epoch. My first version entered copies in `NodeStore.register`, which a restart does not
+call: after one, queries would have skipped every shard. The directory is now an argument of `Copy`'s constructor.
+
+## Large scans
+
+0.1.0 slowed scans to a sixth while ingest was behind. They then outlasted the floor and became pins, which made ingest slower still.
+Now two scans of a gateway run at a time, and the others wait for 2 s or are refused. A turn counts only while its scan has pages on their way,
+so two slow exports block nobody. Whether a query is large is known from its last run. One that is new waits with its epoch held.
+
+## Measurements
+
+`bench queries --engine-cores 7 --keys 1000000 --events 5000000 --seconds 2 --protocols prepared --clients 64` at ecbf0923, on three nodes, once.
+The machine had a load of about 60 from other work, and a profiler was attached. With two seconds of warm-up for each shape, **the compilers
+took 35% of the nodes' CPU**. Every answer agreed with PostgreSQL's. The sources are paused, so shared results outlive their epochs.
+
+| queries a second | Tidemark | PostgreSQL 15 | ratio for each CPU second |
+| --- | --- | --- | --- |
+| price_check, which ran first | 54,952 | 124,205 | 0.46 |
+| headline | 111,973 | 130,989 | 1.28 |
+| country_board | 116,016 | 68,070 | 2.44 |
+| country_chart | 32,308 | 29,019 | 1.15 |
+| market_chart, for which PostgreSQL has no index | 74,213 | 1,152 | 70 |
+| storefront | 23,839 | 27,658 | 0.93 |
+| storefront_group | 11,552 | 12,751 | 0.92 |
+| warehouses | 63,840 | 60,296 | 1.24 |
+| seller_page | 52,753 | 43,385 | 1.41 |
+| text_prefix | 27,299 | 37,307 | 0.80 |
+| small_filter | 47,505 | 69,547 | 0.79 |
+| latest_rows | 90,517 | 75,928 | 1.63 |
+| deep_page | 39,416 | 78,807 | 0.60 |
+| index_range | 42,220 | 52,109 | 0.87 |
+
+Running the queries was a quarter of the CPU outside the compilers, and 42% of that was the store's seeks. Making a new decoder for each
+aggregate (5%) and formatting times through a `StringBuilder` (3%) were removed afterwards. Next would be to seek in a band's shards together,
+so that their cache misses overlap.
