@@ -82,6 +82,34 @@ that it is loading.
 | Two nodes are cut off | A healthy node was left out | None is |
 | The leader is killed | Healthy nodes' shards changed leaders too | Only its own do |
 
+## On real processes
+
+There is one run of each fault, on one virtual machine of 32 CPUs that held two clusters at a time. Each had four nodes on 8 CPUs, and took 1.3 million untidy
+events a second with one hot partition. That was meant to be 70% of the best rate and turned out to be about all of it. Every run was 33 s behind after its cold start
+and stayed behind, so **these runs say nothing about freshness, or about gaps in a healthy cluster**. Nothing was run on separate machines.
+
+| | Before moves (f9218fad) | With moves (ecbf0923) |
+| --- | --- | --- |
+| Generations after the first, with two kills | 8, of which 2 blamed a healthy node | 2 |
+| The same with two orderly restarts | 8, of which 2 blamed a healthy node | 2 |
+| From a kill to the new generation | 0.2 and 0.3 s | 0.4 and 0.4 s |
+| From a pause to the new generation | not run | 1.0 s, three times |
+| No new events after the first kill | 2.4 s | 2.0 s |
+| After the second, 23 s later | 12.0 s | 6.8 s |
+| After the first orderly restart | 1.8 s | 1.2 s |
+| After the second, 23 s later | 2.5 s | **9.1 s** |
+| After all nodes were killed for 3 s | not run | **28.5 s** |
+
+The two builds also differ in the length of epochs and in other speed work. The runs with kills and restarts were stopped before their tables were checked, and the other two
+were exact. One of those left out a healthy node during its cold start. Two things changed afterwards, and neither has been timed:
+
+- The second fault came before the first node was back in sync, so commits waited for copies. That node had been fetching one copy at a time, because ingest was
+  behind. Far behind, a returning worker is the quickest way to catch up, so it now fetches at full speed.
+- After all were killed, the generation began 17 s later, and its first commit took 11 s more. The likely cause is that cold code was given a full epoch of 100,000 events a lane. A
+  cluster whose workers are all cold now starts with 2,000, and triples that while epochs are quick.
+
+The benchmark showed each pause as a stall of 5 s. Its watcher waits that long for a gateway, and then goes to the next, which was the next to be paused.
+
 ## Wrong guesses
 
 - **Doubling the patience after every rollback is safe.** A worker whose rows are lost still receives deltas, so it was taken back after its

@@ -258,6 +258,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       throw new InvariantViolation(
           "placement %d is another leader's".formatted(state.placement().version()));
     }
+    if (newGeneration && state.placement().memberNodes().stream().allMatch(workers::isCold)) {
+      pacing.startCold();
+    }
     phase =
         newGeneration
             ? new Running(

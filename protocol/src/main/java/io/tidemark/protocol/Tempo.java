@@ -50,9 +50,16 @@ public record Tempo(
    */
   private static final long BEHIND_MILLIS = 750;
 
+  private static final int FAR_BEHIND = 4;
+
   /** Returns the lag beyond which ingest is behind. Everything that yields to ingest goes by it. */
   public long behindMillis() {
     return BEHIND_MILLIS + 2 * overhead.toMillis();
+  }
+
+  /** Returns whether a lag is so long that the rate of catching up matters more than any delay. */
+  public boolean isFarBehind(long lagMillis) {
+    return lagMillis > FAR_BEHIND * behindMillis();
   }
 
   /** Judges a {@linkplain CommittedEpoch#lagMillis commit's lag}. */

@@ -3,6 +3,7 @@ package io.tidemark.worker;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardRequest;
+import io.tidemark.protocol.Tempo;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.query.ShardRequests;
@@ -128,7 +129,11 @@ final class Generation {
     if (notice.generation() != number() || copies == null) {
       return;
     }
-    copies.committed(notice.stamp(), placement.grid().tempo().isBehind(notice.lagMillis()));
+    // Far behind, the tables will be fresh sooner with this worker back at work than without.
+    Tempo tempo = placement.grid().tempo();
+    copies.committed(
+        notice.stamp(),
+        tempo.isBehind(notice.lagMillis()) && !tempo.isFarBehind(notice.lagMillis()));
     if (pipeline != null) {
       pipeline.committed(notice.stamp().epoch());
     }

@@ -15,12 +15,7 @@ import java.util.OptionalLong;
 public final class Pacing {
   private static final long TARGET_NANOS = Duration.ofMillis(400).toNanos();
 
-  /**
-   * So many times behind, rate matters more than delay, and long epochs write fewer rows for each
-   * event.
-   */
-  private static final int DEEP_BACKLOG = 4;
-
+  /** Far behind, long epochs pay, because they write fewer rows for each event. */
   private static final long DEEP_TARGET_NANOS = Duration.ofMillis(500).toNanos();
 
   private static final Duration BEHIND_EPOCH = Duration.ofMillis(200);
@@ -36,6 +31,14 @@ public final class Pacing {
   private boolean wasSlow;
   private OptionalLong sealedNanos = OptionalLong.empty();
 
+  /**
+   * Starts again from the smallest epochs. Code that is not compiled yet would take many seconds
+   * over a full one, and nothing would commit meanwhile.
+   */
+  public void startCold() {
+    eventsPerLane = MIN_EVENTS;
+  }
+
   /** Sources slow down as memory or disks run short, but epochs go on: only commits free either. */
   int eventsPerLane(Strain worst) {
     return worst.freeDiskShare() == 0
@@ -46,7 +49,7 @@ public final class Pacing {
   /** Takes note of the lag of an epoch that commits. */
   void trailing(long millis, Tempo tempo, long nowNanos) {
     behind = tempo.isBehind(millis);
-    deepBacklog = millis > DEEP_BACKLOG * tempo.behindMillis();
+    deepBacklog = tempo.isFarBehind(millis);
     builds.trailing(tempo.isBehind(millis) ? millis : 0, nowNanos);
   }
 
@@ -85,7 +88,9 @@ public final class Pacing {
       int cut = Math.max(mostEvents * 3 / 4, wasSlow ? 0 : eventsPerLane / 2);
       eventsPerLane = mostEvents == 0 ? eventsPerLane : Math.clamp(cut, MIN_EVENTS, eventsPerLane);
     } else if (mostEvents >= eventsPerLane * 3 / 4 && workNanos < targetNanos * 3 / 4) {
-      eventsPerLane = Math.min(MAX_EVENTS, eventsPerLane * 3 / 2);
+      eventsPerLane =
+          Math.min(
+              MAX_EVENTS, workNanos < targetNanos / 3 ? eventsPerLane * 3 : eventsPerLane * 3 / 2);
     }
     wasSlow = workNanos > targetNanos;
   }

@@ -165,6 +165,11 @@ public final class Workers {
     return isUp(member.node()) && status(member.node()).incarnation() == member.incarnation();
   }
 
+  /** Returns whether a worker is up and has yet to run the dataflow. */
+  public boolean isCold(NodeId node) {
+    return isUp(node) && status(node).cold();
+  }
+
   /** Returns whether a worker has started, and is still reading its copies from its disk. */
   public boolean isLoading(NodeId node) {
     return isHeard(node) && status(node).loading();

@@ -4,7 +4,8 @@ import io.tidemark.runtime.Clock;
 
 /**
  * Decides how many copies a worker fetches at once. Sending a copy takes CPU time from a worker
- * that leads, so while ingest is behind, only copies that commits wait for go at full speed.
+ * that leads, so while ingest is a little behind, only copies that commits wait for go at full
+ * speed.
  */
 final class TransferPace {
   private static final int FULL_SPEED = 6;
