@@ -24,7 +24,7 @@ The wait ends when keeping the undo log has cost about as much as the checkpoint
 - I measured the undo log by the difference of two positions. Positions skip 64 KiB with each small block, so small copies never waited.
 - **It is not free.** On the slower machine, with its 8 cores already full, all copies reach their limit about 10 s after the pin and write
   together. In six runs, the rate in those five seconds was 1.7 to 2.6 million events a second, against 2.3 to 3.4 in the five before.
-  The old design was not timed beside it with a pin. Spreading the limits over the copies would flatten that dip, and is not built.
+  The old design was not timed beside it with a pin. The limits now differ from copy to copy, between 3/8 and 7/8, to spread that work.
 
 ## Versions in memory, or a file for the pin
 

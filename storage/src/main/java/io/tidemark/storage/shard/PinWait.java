@@ -56,7 +56,8 @@ final class PinWait {
     }
     Epoch pin = waiting.getFirst();
     long undoBytes = tables.undo.heldBytes();
-    long limitBytes = rowMemory / 2;
+    // From 3/8 to 7/8, so that the copies of a node do not all write their archives at once.
+    long limitBytes = rowMemory * (24 + tables.shard % 32) / 64;
     boolean isWorthAFile = limitBytes >= budget.smallestArchiveBytes();
     if (undoBytes > (isWorthAFile ? OVERRUN : 1) * limitBytes
         || chain.head().number() - pin.number() > MAX_EPOCHS
