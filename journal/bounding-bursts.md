@@ -13,6 +13,22 @@ tables. Its view refuses reads meanwhile. If that lasts over a second, its sourc
 | A cross join with over 32 constants | A copy of the pipeline for each, run as events were read | One operator that nets equal rows, with a backlog (`Expansion`). Sums and counts are first added up for each step (`EagerAggregation`). |
 | `x > (SELECT avg(x) …)` | Each new average paired all rows twice | The rows in order, and a scan between the old and the new bound (`BoundFilter`) |
 
+## What was measured
+
+`BurstLimitsTest` with `-Dpercent=100` gives the longest time that an event of another source took to show. These are single runs of three
+nodes with 16 shards, on 11 CPUs that other jobs shared, at a load of 50 to 85 on 32. No node died, and each result was right. The goal is 2 s.
+
+| input | 1 GiB | 8 GiB |
+| --- | --- | --- |
+| 1.5 million ties are loaded, beaten and restored | 1.0 s | **2.5 s** |
+| `LIMIT 1000000` over 1.5 million rows | 0.6 s | not run |
+| 2 million rows are loaded and expire together | **5.8 s** | **2.4 s** |
+| 200,000 events of 997 items into a hop of 288 steps | **4.1 s** | **4.5 s** |
+| A million events into a count above their average, on 3 CPUs | 1.5 s | not run |
+
+The misses were not profiled. The expiry emits only 50,000 rows an epoch, so we suspect the store's work on one shard of 6 million keys. The
+hop makes some 300,000 ordered keys in its first epochs, with code that is not compiled yet.
+
 ## Options that were not built
 
 None of these was timed.

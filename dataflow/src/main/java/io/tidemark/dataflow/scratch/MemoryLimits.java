@@ -9,13 +9,19 @@ public record MemoryLimits(ScratchBudget scratch, FanOutBudget fanOut, long load
   /** More would make an epoch last for seconds, since three copies may store each row. */
   private static final long FAN_OUT_BYTES_PER_CORE = 6 << 20;
 
+  /** With less, a few dozen small joins that change together would already have to wait. */
+  private static final long MIN_FAN_OUT_BYTES = 32 << 20;
+
   public static MemoryLimits ofThisProcess() {
     long heap = Runtime.getRuntime().maxMemory();
     return new MemoryLimits(
         new ScratchBudget(heap / 6),
         new FanOutBudget(
             Math.min(
-                heap / 8, FAN_OUT_BYTES_PER_CORE * Runtime.getRuntime().availableProcessors())),
+                heap / 8,
+                Math.max(
+                    MIN_FAN_OUT_BYTES,
+                    FAN_OUT_BYTES_PER_CORE * Runtime.getRuntime().availableProcessors()))),
         2 << 20);
   }
 }
