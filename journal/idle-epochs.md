@@ -18,6 +18,11 @@ three or eleven CPUs of a virtual machine that was **heavily overloaded by other
 | Resting, 36 views, but a 4 ms poll, Raft's 50 ms heartbeat and a storage report every 2 s | 0.35 | 0.03 | 1,792 | 0.71 |
 | With those three slowed, 200 views | 0.21 | 0.05 | 895 | 0.54 |
 | The same, 1,000 views, in a window that held a storage report | 0.23 | 0.03 | 834 | 0.74 |
+| Also a slower tick on workers, 200 views, under ZGC, on a second machine whose host was overloaded, from 15 s after the last view | 0.14 | 0.02 | 1,069 | 1.51 |
+
+**The goal of 0.1 cores is missed** in these runs, and so is that of 1 GB in the last, whose extra writes were not traced. No run had a quiet machine.
+The coordinators' loop, the control network and workers' heartbeats took 0.06 cores in that run, and ZGC's director 0.01. The next step is one
+heartbeat for each pair of nodes, in place of four kinds.
 
 Half of d2c1bdf's cost was lanes: every task of every view was looked at in every shard, and every copy walked all its tables
 three times an epoch. What is left is heartbeats, and 0.02 cores for `RightOfWay`, which runs only with privilege.
@@ -47,3 +52,4 @@ The price is that a lone query on a resting cluster waits for one commit, and th
 On the same overloaded machine, with a profiler attached for most of them, views 993 to 1,000 took 0.9 to 1.4 s each, and views 197 to 200 took
 0.5 to 0.9 s. A third of the CPU was the collector, in nodes of 3 GB, and 5% was compiling the whole catalog again on each worker. Most of the time is
 the eight or so epochs of a build, so a view of users' tables now loads in one, and other loads grow fourfold while they are quick.
+After the first of those changes, on the second machine, eight views at about the 870th took 0.6 to 1.5 s, and five of them under a second.
