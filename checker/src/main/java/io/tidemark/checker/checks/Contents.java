@@ -38,7 +38,8 @@ final class Contents {
         Query.BRANCHES,
         Query.WRITER,
         Query.WRITERS,
-        Query.ENTRIES);
+        Query.ENTRIES,
+        Query.ENTRIES_OF_WRITER);
     for (Read read : history.answers(Query.ACCOUNTS, Query.BRANCHES)) {
       long money = Arrays.stream(read.rows()).mapToLong(row -> row[row.length - 1]).sum();
       finding.expect(

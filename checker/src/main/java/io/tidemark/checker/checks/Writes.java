@@ -24,10 +24,11 @@ final class Writes {
   static void durable(History history, Finding finding) {
     Map<Integer, List<Write>> byWriter =
         history.all(Write.class).collect(Collectors.groupingBy(Write::writer));
-    List<Read> reads = history.answers(Query.WRITER, Query.WRITERS, Query.ENTRIES);
+    List<Read> reads =
+        history.answers(Query.WRITER, Query.WRITERS, Query.ENTRIES, Query.ENTRIES_OF_WRITER);
     byWriter.forEach((writer, writes) -> checkWriter(writer, writes, reads, finding));
     Epochs.neverFall(
-        history.answersByEpoch(Query.WRITER, Query.WRITERS, Query.ENTRIES),
+        history.answersByEpoch(Query.WRITER, Query.WRITERS, Query.ENTRIES, Query.ENTRIES_OF_WRITER),
         finding,
         "a write that was visible is gone");
   }
@@ -45,7 +46,7 @@ final class Writes {
       }
     }
     for (Read read : reads) {
-      if (read.query() == Query.WRITER && read.argument() != writer) {
+      if (read.query().hasParameter() && read.argument() != writer) {
         continue;
       }
       long seq = valueOf(read, writer);

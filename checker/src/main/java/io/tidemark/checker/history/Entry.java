@@ -60,6 +60,11 @@ public sealed interface Entry {
     public long knownEpoch() {
       return epoch == NO_EPOCH ? heldEpoch : epoch;
     }
+
+    /** Returns this read with an epoch that is known by other means than its rows. */
+    public Read at(long known) {
+      return new Read(call, query, argument, mode, since, heldEpoch, known, rows);
+    }
   }
 
   /** A writer has one write under way at a time, and none after one whose outcome is unknown. */

@@ -61,7 +61,7 @@ public final class Replay {
       case ACCOUNTS -> ledgerAt(epoch).map(Ledger::accounts);
       case BRANCHES -> ledgerAt(epoch).map(Ledger::branches);
       case WRITERS, ENTRIES -> ledgerAt(epoch).map(Ledger::writers);
-      case WRITER ->
+      case WRITER, ENTRIES_OF_WRITER ->
           ledgerAt(epoch)
               .map(at -> at.writers().stream().filter(row -> row[0] == argument).toList());
       case UPSERTS -> eventsAt(epoch).map(totals -> totals.upserts().rows());

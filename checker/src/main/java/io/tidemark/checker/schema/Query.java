@@ -30,6 +30,8 @@ public enum Query {
   WRITER("writer, seq, n, total FROM check_writers WHERE writer = ?"),
   WRITERS("writer, seq, n, total FROM check_writers"),
   ENTRIES("writer, max(seq), count(*), sum(amount) FROM check_entries GROUP BY writer"),
+  ENTRIES_OF_WRITER(
+      "writer, max(seq), count(*), sum(amount) FROM check_entries WHERE writer = ? GROUP BY writer"),
   COUNTER("id, n FROM check_counters WHERE id = ?"),
   COUNTERS("id, n FROM check_counters"),
   NEW_VIEW("g, n, total FROM check_new_#"),
@@ -53,6 +55,11 @@ public enum Query {
         : "SELECT current_epoch(), " + rest.replace("#", Integer.toString(argument));
   }
 
+  /** Returns the same rows without their epoch, and leaves the argument to be bound. */
+  public String sqlWithoutEpoch() {
+    return "SELECT " + rest;
+  }
+
   public String subscription(int argument) {
     return "SUBSCRIBE (SELECT " + rest.replace("?", Integer.toString(argument)) + ")";
   }
@@ -63,7 +70,7 @@ public enum Query {
   }
 
   public boolean hasParameter() {
-    return rest.endsWith("?");
+    return rest.contains("?");
   }
 
   /**

@@ -20,8 +20,18 @@ abstract class Client implements AutoCloseable {
 
   abstract void step();
 
+  /** Comes before the first step after a lull. */
+  void wake() {}
+
   final Session session(int gateway) {
-    Session session = new Session(gateway, gateways.get(gateway), history);
+    return track(new Session(gateway, gateways.get(gateway), history));
+  }
+
+  final Session sessionWithPlainText(int gateway) {
+    return track(new Session(gateway, gateways.get(gateway), history, Session.PLAIN_TEXT));
+  }
+
+  private Session track(Session session) {
     opened.add(session);
     return session;
   }

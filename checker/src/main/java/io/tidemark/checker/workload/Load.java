@@ -23,6 +23,9 @@ public final class Load {
       description = "Sessions that write tables, on each gateway. Default: ${DEFAULT-VALUE}.")
   int writersPerGateway = 2;
 
+  @Option(names = "--lulls", description = "Stops all load for 10 s in every 25 s.")
+  boolean lulls;
+
   void validate() {
     if (eventsPerSecond < 100 || writersPerGateway < 1 || keys < Schema.ACCOUNTS) {
       throw new IllegalArgumentException(

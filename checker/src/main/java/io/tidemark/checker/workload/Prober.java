@@ -22,6 +22,11 @@ final class Prober extends Client {
   }
 
   @Override
+  void wake() {
+    fresh.readFresh(Query.OFFSETS_OF_VIEW);
+  }
+
+  @Override
   void step() {
     session.read(Query.OFFSETS, 0);
     session.read(Query.KEY, below(Schema.ACCOUNTS));

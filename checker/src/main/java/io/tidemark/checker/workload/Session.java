@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** One client's connection to one gateway. It reconnects when needed, and never retries. */
 final class Session implements AutoCloseable {
 
+  /** Has the driver send what is not prepared in a Query message, as psql does. */
+  static final String PLAIN_TEXT = "&preferQueryMode=extendedForPrepared";
+
   private static final int TIMEOUT_SECONDS = 60;
   private static final long PAUSE_AFTER_FAILURE_MILLIS = 100;
 
@@ -35,11 +38,15 @@ final class Session implements AutoCloseable {
   private @Nullable Connection connection;
 
   Session(int gateway, String address, Consumer<Entry> history) {
+    this(gateway, address, history, "");
+  }
+
+  Session(int gateway, String address, Consumer<Entry> history, String options) {
     this.gateway = gateway;
     this.history = history;
     url =
-        "jdbc:postgresql://%s/tidemark?user=tidemark&tcpKeepAlive=true&socketTimeout=%d"
-            .formatted(address, TIMEOUT_SECONDS);
+        "jdbc:postgresql://%s/tidemark?user=tidemark&tcpKeepAlive=true&socketTimeout=%d%s"
+            .formatted(address, TIMEOUT_SECONDS, options);
   }
 
   static void execute(Connection connection, String sql) throws SQLException {
@@ -110,6 +117,30 @@ final class Session implements AutoCloseable {
     return read(query, argument, Mode.TRANSACTION, first, _ -> {});
   }
 
+  /**
+   * Reads rows that do not name their epoch, within a transaction if its first read is given. The
+   * caller records the result.
+   */
+  Read readWithoutEpoch(@Nullable Read first, Query query, int argument, boolean asText) {
+    String sql = query.sqlWithoutEpoch();
+    List<long[]> rows = new ArrayList<>();
+    Call call =
+        call(open ->
+            rows.addAll(
+                asText
+                    ? fetchText(open, sql, argument)
+                    : fetchPrepared(open, sql, query, argument)));
+    return new Read(
+        call,
+        query,
+        argument,
+        first == null ? Mode.LATEST : Mode.TRANSACTION,
+        (first == null ? call : first.call()).start(),
+        first == null ? Entry.NO_EPOCH : first.epoch(),
+        Entry.NO_EPOCH,
+        query.recorded(rows));
+  }
+
   void release(long epoch) {
     history.accept(new Entry.Release(call("SELECT release_epoch(" + epoch + ")"), epoch));
   }
@@ -167,28 +198,45 @@ final class Session implements AutoCloseable {
 
   private static List<long[]> fetch(Connection open, Query query, int argument)
       throws SQLException {
-    try (PreparedStatement statement = open.prepareStatement(query.sql(argument))) {
+    List<long[]> rows = fetchPrepared(open, query.sql(argument), query, argument);
+    if (rows.stream().anyMatch(row -> row[0] != rows.getFirst()[0])) {
+      throw new SQLException("rows of different epochs", Call.MALFORMED);
+    }
+    return rows;
+  }
+
+  private static List<long[]> fetchPrepared(Connection open, String sql, Query query, int argument)
+      throws SQLException {
+    try (PreparedStatement statement = open.prepareStatement(sql)) {
       if (query.hasParameter()) {
         statement.setLong(1, argument);
       }
-      try (ResultSet result = statement.executeQuery()) {
-        List<long[]> rows = new ArrayList<>();
-        int width = result.getMetaData().getColumnCount();
-        while (result.next()) {
-          long[] row = new long[width];
-          for (int column = 0; column < width; column++) {
-            row[column] = result.getLong(column + 1);
-            if (result.wasNull()) {
-              throw new SQLException("a NULL in column " + (column + 1), Call.MALFORMED);
-            }
-          }
-          rows.add(row);
-          if (row[0] != rows.getFirst()[0]) {
-            throw new SQLException("rows of different epochs", Call.MALFORMED);
+      return rowsOf(statement.executeQuery());
+    }
+  }
+
+  private static List<long[]> fetchText(Connection open, String sql, int argument)
+      throws SQLException {
+    try (Statement statement = open.createStatement()) {
+      return rowsOf(statement.executeQuery(sql.replace("?", Integer.toString(argument))));
+    }
+  }
+
+  private static List<long[]> rowsOf(ResultSet result) throws SQLException {
+    try (result) {
+      List<long[]> rows = new ArrayList<>();
+      int width = result.getMetaData().getColumnCount();
+      while (result.next()) {
+        long[] row = new long[width];
+        for (int column = 0; column < width; column++) {
+          row[column] = result.getLong(column + 1);
+          if (result.wasNull()) {
+            throw new SQLException("a NULL in column " + (column + 1), Call.MALFORMED);
           }
         }
-        return rows;
+        rows.add(row);
       }
+      return rows;
     }
   }
 }

@@ -25,10 +25,12 @@ public final class Workload {
   private final List<CompletableFuture<Void>> producers = new ArrayList<>();
   private final List<CompletableFuture<Void>> writers = new ArrayList<>();
   private final List<CompletableFuture<Void>> readers = new ArrayList<>();
+  private final Lulls lulls;
   private volatile boolean writing = true;
   private volatile boolean reading = true;
 
-  private Workload(List<String> gateways, Consumer<Entry> history) {
+  private Workload(List<String> gateways, Consumer<Entry> history, Lulls lulls) {
+    this.lulls = lulls;
     this.gateways = gateways;
     this.history = history;
   }
@@ -44,7 +46,7 @@ public final class Workload {
       Runnable meanwhile) {
     load.validate();
     Topics topics = Topics.create(brokers);
-    Workload workload = new Workload(gateways, history);
+    Workload workload = new Workload(gateways, history, new Lulls(load.lulls));
     workload.createTables(topics);
     history.accept(new Entry.Start(Clock.now(), gateways.size(), load.keys));
     try {
@@ -77,10 +79,15 @@ public final class Workload {
             new EventProducer(topics, EventProducer.Kind.TRANSACTIONAL, inTransactions, load.keys),
             new EventProducer(
                 topics, EventProducer.Kind.UPSERTS, load.eventsPerSecond / 8, load.keys))) {
-      producers.add(spawn(() -> producer.runWhile(() -> writing)));
+      producers.add(spawn(() -> producer.runWhile(this::isProducing)));
     }
     LogReader reader = new LogReader(topics, history);
     writers.add(spawn(() -> reader.runWhile(() -> !producers.stream().allMatch(Future::isDone))));
+  }
+
+  private boolean isProducing() {
+    lulls.waitOut();
+    return writing;
   }
 
   private void startClients(Load load) {
@@ -90,8 +97,11 @@ public final class Workload {
         writers.add(repeat(new TableWriter(gateways, history, gateway, writerIds), () -> writing));
       }
       readers.add(repeat(new Prober(gateways, history, gateway, load.keys), () -> reading));
+      readers.add(repeat(new Dashboard(gateways, history, gateway), () -> reading));
       writers.add(repeat(new Auditor(gateways, history, gateway, newestView), () -> writing));
-      readers.add(repeat(new Subscriber(gateways, history, () -> reading), () -> reading));
+      readers.add(
+          repeat(
+              new Subscriber(gateways, history, () -> reading && !lulls.isQuiet()), () -> reading));
     }
     writers.add(repeat(new ViewBuilder(gateways, history, newestView), () -> writing));
     writers.add(repeat(new Replacer(gateways, history), () -> writing));
@@ -99,6 +109,7 @@ public final class Workload {
   }
 
   private void finish() {
+    lulls.end();
     writing = false;
     try {
       producers.forEach(CompletableFuture::join);
@@ -118,10 +129,13 @@ public final class Workload {
     }
   }
 
-  private static CompletableFuture<Void> repeat(Client client, BooleanSupplier running) {
+  private CompletableFuture<Void> repeat(Client client, BooleanSupplier running) {
     return spawn(() -> {
       try (client) {
         while (running.getAsBoolean()) {
+          if (lulls.waitOut()) {
+            client.wake();
+          }
           client.step();
         }
       }
