@@ -19,9 +19,10 @@ three or eleven CPUs of a virtual machine that was **heavily overloaded by other
 | With those three slowed, 200 views | 0.21 | 0.05 | 895 | 0.54 |
 | The same, 1,000 views, in a window that held a storage report | 0.23 | 0.03 | 834 | 0.74 |
 | Also a slower tick on workers, 200 views, under ZGC, on a second machine whose host was overloaded, from 15 s after the last view | 0.14 | 0.02 | 1,069 | 1.51 |
+| The same changes on the first machine, 200 views, under G1, for 30 s from 50 s after the last view | 0.116 | 0.029 | 587 | 1.06 |
 
-**The goal of 0.1 cores is missed** in these runs, and so is that of 1 GB in the last, whose extra writes were not traced. No run had a quiet machine.
-The coordinators' loop, the control network and workers' heartbeats took 0.06 cores in that run, and ZGC's director 0.01. The next step is one
+**The goal of 0.1 cores is missed** in these runs, though the last meets it without the compilers. So is that of 1 GB in the last two, whose extra writes were not traced. No run had a quiet machine.
+The coordinators' loop, the control network and workers' heartbeats took 0.05 to 0.06 cores in those two, and ZGC's director 0.01. The next step is one
 heartbeat for each pair of nodes, in place of four kinds.
 
 Half of d2c1bdf's cost was lanes: every task of every view was looked at in every shard, and every copy walked all its tables
@@ -37,7 +38,8 @@ three times an epoch. What is left is heartbeats, and 0.02 cores for `RightOfWay
 | How are unchanged copies logged? | One frame, which the reader turns back into a record for each copy. Restart and export did not change. | No record, and a range of epochs as a delta's predecessor: pins inside the range would need another way to be found. |
 | How are a shard's sizes kept? | The walk over its tables is spaced by the rows that changed. | Running totals: eviction, pins and repacking all change them, and one missed place drifts for ever. |
 
-The price is that a lone query on a resting cluster waits for one commit, and that a failure at rest is noticed about 0.3 s later.
+The price is that a lone query on a resting cluster waits for one commit, and that a failure at rest is noticed about 0.3 s later. The first
+query after 80 s of rest took 46 ms, and passed a `max_staleness` of 500 ms.
 
 ## Wrong guesses
 
