@@ -70,6 +70,30 @@ so two slow exports block nobody. Whether a query is large is known from its las
 
 ## Measurements
 
+At 6b5dd702, on a 32-core AMD EPYC (family 25) that ran three such benchmarks side by side, once each:
+`bench queries --engine-cores 7 --keys 1000000 --events 5000000 --seconds 3`, on three nodes. Every answer agreed with PostgreSQL's.
+The sources are paused, so shared results outlive their epochs. Each figure is Tidemark's over PostgreSQL's, but the last is 4,096 shards over 256.
+
+| shape | 64 clients, rate | the same as plain text | 192 clients, for each CPU second | one client, rate | 4,096 shards |
+| --- | --- | --- | --- | --- | --- |
+| headline | **0.88** | 1.21 | 2.32 | 0.52 | 0.94 |
+| country_board | 1.33 | 2.32 | 4.13 | 0.69 | 1.08 |
+| country_chart | 1.57 | **0.06** | 4.31 | 0.79 | 1.00 |
+| market_chart | 74 | 79 | 202 | 16 | 0.88 |
+| storefront | 1.00 | **0.09** | 2.56 | 0.78 | 0.67 |
+| storefront_group | 1.03 | **0.14** | 2.40 | 0.77 | 0.66 |
+| warehouses | 1.14 | 2.09 | 3.40 | 0.61 | 0.95 |
+| seller_page | 1.23 | 2.60 | 3.02 | 0.71 | 0.87 |
+
+The three plain texts that collapse are those in which pgbench must build its value with an expression, such as `'store-' || 17`. They cost
+2 to 4 ms of CPU each, which suggests that they are planned anew every time. That was not profiled, and is the worst gap left.
+
+`bench marrowgate --rate 2500000 --dashboards 8000 --engine-cores 12 --connections 8000 --warmup 50 --seconds 20`, once on the same machine:
+the cluster was still working off its cold start, with 11.6 cores busy and a lag of 8 s. Every shape, point reads included, had a p99 of 14 to 16 ms.
+The audit took at most 1.9 s, and 2.2 s in the warm-up. No run without the dashboards stands beside it, so what they add is not known.
+
+### An earlier run, with a profile
+
 `bench queries --engine-cores 7 --keys 1000000 --events 5000000 --seconds 2 --protocols prepared --clients 64` at ecbf0923, on three nodes, once.
 The machine had a load of about 60 from other work, and a profiler was attached. With two seconds of warm-up for each shape, **the compilers
 took 35% of the nodes' CPU**. Every answer agreed with PostgreSQL's. The sources are paused, so shared results outlive their epochs.
