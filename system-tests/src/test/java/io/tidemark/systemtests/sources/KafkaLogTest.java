@@ -175,9 +175,9 @@ class KafkaLogTest {
     site.await("SELECT n FROM deposed_total", "1");
 
     controllerLink.cut(true);
-    try (var producer = site.producer(Map.of())) {
+    try {
       await(() -> leaderOf("deposed"), 1);
-      producer.send(new ProducerRecord<>("deposed", "{\"n\": 10}")).get();
+      await(() -> sendToFirstBroker("deposed", "{\"n\": 10}"), true);
       Thread.sleep(2100);
       site.run("SET max_staleness = '2s'");
       await(
@@ -191,6 +191,17 @@ class KafkaLogTest {
       site.run("RESET max_staleness");
       controllerLink.cut(false);
       await(() -> site.admin.describeCluster().nodes().get().size(), 2);
+    }
+  }
+
+  /** A producer that happens to ask the deposed broker would wait there for ever, so it gives up. */
+  private static boolean sendToFirstBroker(String topic, String event) throws Exception {
+    try (var producer = site.producer(Map.of())) {
+      if (producer.partitionsFor(topic).getFirst().leader().id() != 1) {
+        return false;
+      }
+      producer.send(new ProducerRecord<>(topic, event)).get();
+      return true;
     }
   }
 
