@@ -15,8 +15,10 @@ memory, so after two minutes ingest had fallen from 40,000 events a second to 31
 | Let the gateway notice that it hears nothing | That trusts the node that is in trouble, and misses a gateway that is merely stuck. |
 | **The leader compares the floor with what it committed 4 s ago** | Chosen. The gateway's known epochs become holds, which is one pin. |
 
-While a gateway is deaf the floor trails by one second, and does not jump to the newest epoch. Otherwise its first transaction after
-the cut would lose its epoch before a heartbeat could name it.
+While a gateway is deaf the floor trails by those 4 s. I first let it trail by one second, thinking that a gateway which hears again starts
+at the newest epoch. The fault checker showed otherwise: a confirmation that had been held up arrived after the cut, and a transaction
+began on an epoch that was 2.1 s old and got `72000` in its second statement. A query waits at most 3 s for its confirmation, so 4 s leave
+one for the heartbeat that names the epoch.
 
 ## Pins
 

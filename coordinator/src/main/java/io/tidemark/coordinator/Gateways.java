@@ -131,12 +131,11 @@ final class Gateways {
     if (oldestUseful != null) {
       epochsByNanos.headMap(oldestUseful).clear();
     }
-    // A gateway that has yet to hear of any epoch will start at the latest. So will a deaf one once
-    // it hears again, and it needs a moment to say so.
+    // A gateway that has yet to hear of any epoch will start at the latest. A deaf one may yet
+    // get a confirmation that was up to 3 s on its way, and needs a moment to hold that epoch.
     return heard().stream()
         .filter(status -> status.floor() > 0)
-        .mapToLong(
-            status -> isDeaf(status) ? epochBefore(Workers.SILENCE.toNanos()) : status.floor())
+        .mapToLong(status -> isDeaf(status) ? epochBefore(DEAFNESS_NANOS) : status.floor())
         .min()
         .orElse(latestEpoch);
   }

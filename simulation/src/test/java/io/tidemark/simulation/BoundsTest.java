@@ -55,6 +55,10 @@ class BoundsTest {
         assertThat(staleness("balances")).isLessThan(Duration.ofSeconds(2));
         assertThat(recentVersionBytes()).isLessThan(2 * earlyBytes);
       }
+      // A confirmation that is on its way to the deaf node may name an epoch this old.
+      Snapshot recent = await(session().latest());
+      underLoad(Duration.ofMillis(3500));
+      assertThat(await(session().query(BALANCES, recent))).isNotEmpty();
       assertFails(() -> await(session().query(BALANCES, unheld)), SqlState.SNAPSHOT_TOO_OLD);
 
       simulation.network().heal();

@@ -194,7 +194,9 @@ class KafkaLogTest {
     }
   }
 
-  /** A producer that happens to ask the deposed broker would wait there for ever, so it gives up. */
+  /**
+   * A producer that happens to ask the deposed broker would wait there for ever, so it gives up.
+   */
   private static boolean sendToFirstBroker(String topic, String event) throws Exception {
     try (var producer = site.producer(Map.of())) {
       if (producer.partitionsFor(topic).getFirst().leader().id() != 1) {
