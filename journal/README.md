@@ -62,6 +62,7 @@ what went wrong.
 - [How a gateway runs sessions](gateway-sessions.md)
 - [How queries reach their rows](query-paths.md)
 - [The cost of a point query](short-path.md)
+- [What a dashboard's read costs](small-reads.md)
 - [The slowest queries and events of the main job](tail-latency.md)
 - [Refusing queries, and what a query costs](admission.md)
 - [Where a subscription's changes come from](subscriptions.md)
@@ -89,4 +90,5 @@ what went wrong.
 - [Fuzzing the parsers](fuzzing.md)
 - [Reading our code against what it relies on](reading-the-specifications.md)
 - [The baseline, and progress against it](baseline.md)
+- [The main job and queries in release 0.1.0](release-0.1.0.md)
 - [Giving Flink its best chance](flink-peer.md)

@@ -97,6 +97,87 @@ The older one also began two more subscriptions too early, one of them without f
 On separate machines the faults followed a fixed schedule, and two came before the cluster was healthy. The
 limit of 60 s then fails although it could not be tested. Such a schedule should wait for health, as `check local` does.
 
+## The runs of release 0.1.0
+
+The fault checker ran on commit 39c005e, on AMD EPYC virtual machines. **No answer was wrong. Two of the four runs
+missed time limits.** Each ran once. On one machine, the nodes share its cores with Kafka and the clients.
+
+| Cluster | Events a second | Faults | Events | Requests | Checks | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 nodes on 8 cores | 50,000 | 32 | 37.4 million | 374,047 | 3.0 million | Every promise kept |
+| 6 nodes in groups on 8 cores, TLS | 20,000 | 35 | 17.4 million | 461,683 | 3.6 million | Every promise kept |
+| 5 machines with 2 cores, TLS | 50,000 | 11 | 35.5 million | 183,083 | 1.4 million | **Time limits missed** |
+| 4 nodes of 300 MB on 6 cores | 15,000 | 8 | 3.9 million | 48,367 | 0.3 million | **Time limits missed** |
+
+    check local --seed 7201 --nodes 3 --rate 50000 --keys 50000 --writers 4 --memory 4g --faults 30
+    check local --seed 7202 --nodes 6 --grouped-from 4 --rate 20000 --memory 2g --faults 30
+    check record --seconds 660 --rate 50000 --keys 50000 --writers 3
+    check local --seed 7004 --nodes 4 --rate 15000 --keys 300000 --memory 300m --faults 8 \
+      --kinds kill,kill-all,old-disk,damage-file,wipe-disk,replace-in-trouble,two-at-once,kill-for-long
+
+The first two runs had each of the [30 kinds](../docs/testing.md#the-faults) once, with a `restart` for each node. Their slowest return to
+health took 31 s, after `kill-all`. The five machines had two power cuts of one and two of all, two partitions and
+a one-way one, packet loss, a slow disk, a full disk, and a coordinator's machine destroyed and replaced by an empty one.
+
+| Run | What was missed |
+| --- | --- |
+| 5 machines | Freshness: 76 of 17,084 reads between faults trailed by up to 2.9 s, and `max_staleness` refused 16. Both spells were beside a rebalancing; in the second, the leader found a worker too slow. One subscription's first commit took 3.4 s. |
+| 5 machines | Recovery: 47 s after the second power cut of all, one node was not yet `up`. The next two faults followed a fixed schedule, so the cluster was healthy only after 147 s. Every gateway answered freshly and confirmed a write within 30 s of each fault. |
+| 300 MB nodes | Freshness: 165 of 1,368 reads between faults trailed by up to 3.9 s, and `max_staleness` refused 26. One subscription trailed queries by 2 s. The cause is not established. |
+
+## After moves at a barrier and short epochs
+
+**No answer was wrong and no confirmed write was lost in any run.** One open transaction lost its epoch, which fd47340c fixes by
+reasoning and a simulation test: 24 more such faults on the unfixed build did not repeat it. Most runs missed time limits while the JVMs were cold.
+Each ran once, on AMD EPYC virtual machines. On one machine, the nodes share its cores with Kafka and the clients, and a test suite ran on other cores.
+
+| Commit | Cluster | Events a second | Faults | Events | Requests | Checks | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5aa36a7b | 3 nodes on 8 cores | 50,000 | 32 | 54.1 million | 639,886 | 8.3 million | **Time limits missed** |
+| 5aa36a7b | 5 nodes on 8 cores | 20,000 | 34 | 18.0 million | 693,365 | 7.0 million | **Time limits missed** |
+| 565a4c9b | 5 machines with 4 cores, TLS | 50,000 | 9 | 32.3 million | 494,775 | 6.3 million | **Time limits missed** |
+| 0da04814 | 5 nodes on 8 cores | 20,000 | 9 | 3.8 million | 123,479 | 1.2 million | **Time limits missed** |
+| 0da04814 | 3 nodes on 8 cores, with lulls | 5,000 | 12 | 0.8 million | 54,789 | 0.4 million | **A transaction lost its epoch** |
+| 0da04814 | 6 nodes in groups on 8 cores | 5,000 | 8 | 0.6 million | 116,718 | 1.0 million | **Time limits missed** |
+| 0da04814 | 5 nodes on 8 cores, one `kill-all` | 20,000 | 1 | 1.1 million | 35,349 | 0.3 million | **Time limits missed** |
+| d2c1bdf (control) | The same | 20,000 | 1 | 1.3 million | 10,659 | 0.07 million | **Time limits missed** |
+| 0da04814 | 3 nodes on 8 cores, only `deafen` | 5,000 | 24 | 1.3 million | 177,939 | 1.2 million | Every promise kept |
+| fd47340c | 3 nodes on 8 cores, mostly `deafen` | 5,000 | 22 | 1.1 million | 137,466 | 1.0 million | Every promise kept |
+| fd47340c | 3 nodes on 8 cores | 20,000 | 10 | 3.2 million | 75,143 | 0.6 million | Every promise kept |
+| fd47340c | 4 nodes on 8 cores | 5,000 | 4 | 0.4 million | 57,825 | 0.4 million | **Time limits missed** |
+
+    check local --seed 8101 --nodes 3 --rate 50000 --keys 50000 --writers 4 --memory 4g --faults 30
+    check local --seed 8102 --nodes 5 --rate 20000 --memory 2g --faults 30
+    check record --seconds 600 --rate 50000 --keys 50000 --writers 3
+    check local --seed 8103 --nodes 5 --rate 20000 --keys 10000 --memory 2g --faults 9 \
+      --kinds kill-all,kill-leader,pause,isolate-leader,old-disk,wipe-disk,two-at-once,deafen,drain
+    check local --seed 8104 --nodes 3 --rate 5000 --keys 2000 --writers 1 --memory 2g --lulls --faults 12 \
+      --kinds kill,kill-leader,kill-all,pause,pause-leader,isolate-leader,mute,deafen,clock,restart-broker,old-disk,flap
+    check local --seed 8106 --nodes 6 --grouped-from 4 --rate 5000 --keys 2000 --writers 1 --memory 2g --faults 8 \
+      --kinds kill,kill-leader,pause,isolate-leader,mute,deafen,cut-link,join
+    check local --seed 8105 --nodes 5 --rate 20000 --keys 10000 --memory 2g --faults 1 --kinds kill-all    # also the control
+    check local --seed 8107 --nodes 3 --rate 5000 --keys 2000 --writers 1 --memory 2g --faults 24 --kinds deafen
+    check local --seed 8108 --nodes 3 --rate 5000 --keys 2000 --writers 1 --memory 2g --faults 22 \
+      --kinds deafen,deafen,deafen,deafen,deafen,deafen,deafen,deafen,mute,isolate-leader,kill-leader
+    check local --seed 8109 --nodes 3 --rate 20000 --keys 2000 --memory 2g --faults 10 \
+      --kinds deafen,kill-leader,kill-all,pause,isolate,cut-link,wipe-disk,damage-file,two-at-once,forgetful-majority
+    check local --seed 8110 --nodes 4 --rate 5000 --keys 2000 --writers 1 --memory 2g --faults 4 --kinds drain,old-disk,pause-leader,flap
+
+The first two runs had each of the 30 kinds once, with a `restart` for each node. The five machines had two power cuts of one and two of all,
+a partition, a one-way partition, one node cut off from Kafka and the clients, a slow disk, and packet loss.
+
+| Run | What was missed |
+| --- | --- |
+| 8101 | Recovery: after `kill-all`, commits resumed 20 s after the restart and answers were fresh after just over 30 s. Planned changes: 5 reads trailed by just over 2 s. |
+| 8102 | Recovery: after `kill-all`, commits resumed 25 s after the restart and answers were fresh after 63 s. Freshness: up to 9.6 s in the load's first 24 s, and for 3 s after `kill-all` counted as over. Planned changes: the first overlapped that cold start and later trailed by 3.4 s; a `replace` trailed by 2.5 s. |
+| 5 machines | Freshness: 131 of 59,943 reads trailed by up to 2.7 s, and `max_staleness` refused 12, in the 2 s after the cluster first called itself healthy after the second power cut of all. Commits resumed within 12 s of each restart. |
+| 8103, 8106 | Freshness: up to 13.7 s and 8.0 s in the load's first 25 s, and `max_staleness` refused 19 and 21 reads. The first fault fell into that time. |
+| 8104 | Pins: a transaction that began on a deaf gateway got a late confirmation of an epoch 2.1 s old, and its second statement failed with `72000`. |
+| 8105 | The cold start trailed by up to 9.1 s (control: 6.1 s). After `kill-all`, commits resumed after 12.7 s (9.7 s), and not every gateway was fresh within 30 s in either. The control answered a third as many requests. |
+| 8110 | Freshness: 80 of 3,671 reads trailed by over 2 s, and `max_staleness` refused 9. They began in the cold start, before the first fault. |
+
+A trial of the new clients on three shared cores (seed 8000, 3 faults, 16,792 requests) had right answers and missed the recovery limit.
+
 ## Wrong guesses
 
 - That `max_staleness` covers any query. It does not apply to one that reads only system tables, so

@@ -2,7 +2,7 @@
 
 **Problem.** Three nodes spend about 100 CPU seconds in the compiler, and until then their code is several times slower. A new cluster that
 met the full load on 8 cores fell 15 to 21 s behind. **Today** each node of a new cluster first runs a scratch cluster of three nodes in its
-own process, for at most 18 s. That halves the backlog, and does not remove it.
+own process, for at most 18 s. With less inlining, that cuts the backlog to about 5 s, and does not remove it.
 
 ## Options
 
@@ -40,3 +40,22 @@ The goal of being fresh within 10 s is **missed**: the best run was fresh after 
   the first page faults of the store fall in the same seconds.
 - The first version created its views while events flowed. Each view then had to catch up with cold code, and on a busy machine the time
   was over before the first query. The sources are now paused until the views exist.
+
+## The compiler's options
+
+On a busy machine, the optimising compilers of three nodes took 171 CPU seconds from their start to the end of one run, 149 with no
+speculation on untaken branches, and 101 with less inlining. These are single runs of 5aa36a7b at the full load on the slower machine, whose
+host was short of CPUs in the first and third:
+
+| options | million events a second, first and second 5 s | largest lag, s | fresh after, s | CPU s per million, seconds 35 to 50 |
+| --- | --- | --- | --- | --- |
+| none | 0.18, 0.52 | 19.5 | never | 3.10 |
+| less inlining | 0.56, 1.49 | 7.1 | 32 | 2.90 |
+| less inlining, no speculation | 0.58, 1.52 | 10.4 | never | 2.76, in a backlog |
+| **less inlining, heap touched at the start** | 0.76, 2.21 | 4.6 | 23 | 2.97 |
+| none, again | 0.37, 1.53 | 6.8 | 26 | 3.01 |
+| all three | 0.82, 2.07 | 4.9 | 23 | 3.19 |
+
+The two runs without options differ more than any two options do, so this is thin evidence. The chosen pair was fresh after 23, 19 and 54 s in three
+later runs. Turning speculation off did not help, which counts against the guess above. Whether less inlining costs anything once all code is
+compiled has not been measured.

@@ -1,0 +1,127 @@
+# The main job and queries in release 0.1.0
+
+These figures were the manual's for release 0.1.0. Its benchmark did not send a refused query again, and ran the nodes as root, so
+they cannot be set beside [today's](../docs/performance.md) directly.
+
+## The main job
+
+One virtual machine with 32 AMD EPYC cores and Linux 7.3. Three node processes share 8 cores and one disk, talk over loopback,
+and run as root. Kafka, with its log in memory, and the load have other cores. Each run has a new seed, and every answer
+that was checked was right.
+
+### 15 minutes with a pin
+
+One run of commit 39c005e, with the machine otherwise idle.
+
+```sh
+bin/tidemark bench marrowgate --rate 2500000 --engine-cores 8 --connections 8000 \
+  --warmup 60 --seconds 900 --pin 600 --samples 0 --kafka-dir /dev/shm
+```
+
+| figure | result |
+| --- | --- |
+| events/s; for each engine core | 2,499,860; 312,483 |
+| queries/s, none missed | 50,000 |
+| freshness p50 / p90 / p99 / max, ms | 246 / 330 / **549** / 1,938 |
+| latency p50 / p99 / p99.9 / max, ms | 1.12 / 2.75 / 4.77 / 22.4 |
+| lag by thirds, ms | 251, 258, 253 |
+| 90 audits, mean / slowest, s | 1.15 / **3.8** |
+| CPU seconds per million events; cores busy | 2.16; 5.4 |
+| memory before the pin / at most / for the last 7 minutes, GiB | 16.6 / 21.4 / 20.5 |
+| disk at most, GiB; written, MB/s | 7.5; 340 |
+| checked at the pin and at the end | 82.9M rows, 96 audits, 95,310 answers |
+
+That is within the workload's own limits of 2 s and 10 ms. The engine was busiest, at up to 7.7 cores, in the 25 s after the pin began.
+
+### Against the baseline
+
+The tag `baseline` and commit 39c005e in turn, with the command above but `--warmup 50 --seconds 20` and no pin. These ran on a **second**
+32-core AMD EPYC virtual machine, with Linux 6.18. There the job takes over half as much CPU time again, for a reason that is not known, and **neither
+commit keeps up**. Each commit runs its own copy of the benchmark.
+
+| | `baseline` | 39c005e |
+| --- | --- | --- |
+| million events/s | 1.49, 1.48, 1.79 | 2.32, 2.16, 2.51 |
+| CPU seconds per million events | 5.33, 5.36, 4.45 | 3.40, 3.66, 3.15 |
+| queries answered a second, of 50,000 | 39,298, 39,699, 37,089 | all |
+| latency p50, ms | 13,730, 14,033, 15,155 | 5.4, 7.7, 5.1 |
+| latency p99, ms | missed | 65, 78, 53 |
+| freshness p99, s | 40.6, 39.3, 37.6 | 16.0, 21.7, 15.0 |
+
+### Short runs
+
+Other work kept the rest of the machine busy. No query was refused after the warm-up.
+
+```sh
+bin/tidemark bench marrowgate --rate 2500000 --engine-cores 8 --connections 8000 \
+  --warmup 60 --seconds 200 --pin 140 --samples 0 --kafka-dir /dev/shm
+```
+
+| | 8 cores, no pin | 8 cores, the pin above | 6 cores, no pin |
+| --- | --- | --- | --- |
+| commit; seconds of warm-up and measured | f37ae8d; 35, 60 | cf2062a; 60, 200 | cf2062a; 70, 60 |
+| events/s | 2,500,856 | 2,498,705 | 2,494,642 |
+| freshness p50 / p99, ms | 247 / 450 | 288 / **3,897** | 21,759 / **22,799** |
+| latency p50 / p99 / p99.9, ms | 1.1 / 3.0 / 5.4 | 1.3 / **15.1** / 57 | 3.0 / **56** / 122 |
+| audit, mean / slowest, s | 1.5 / **2.3** | 3.0 / **11.4** | 18.4 / **20.4** |
+| CPU seconds per million events; cores busy | 2.09; 5.2 | 2.43; 6.1 | 2.37; 5.9 |
+| memory / disk at most, GiB | 15.6 / 4.2 | 21.1 / 7.4 | 17.4 / 5.3 |
+| rows checked | 34.6M | 77.3M | 37.3M |
+
+- **A new pin** costs 1.3 cores or more and about 5 GiB, until it is [archived](../docs/storage.md#pins) 30 to 40 s later. The misses of the
+  second column fall in that time. In the other 5-second windows the latency p99 was 2.6 to 4.1 ms, and memory was level.
+- **Without the right to [leave the idle class](tail-latency.md)**, the latency p99 is **8 to 17 ms** in 5-second windows, against
+  3 to 5 ms with it. Nodes that do not run as root need `ulimit -e 20`.
+- **A cold start** into the full load takes 20 to 45 s to catch up, and refuses queries for the first 10 to 15.
+- **Six cores** match the rate, but never work off the cold start's backlog.
+
+The [journal](tail-latency.md) has the other runs.
+
+### TLS
+
+TLS costs about 7% more CPU time, and about 1 ms at the p99 of queries. It covers clients and nodes here, but not Kafka. These runs of
+commit 39c005e alternated on the idle first machine, at the full load on 8 cores, for 30 s after 70 s of warm-up. All answered every query of the load.
+
+| | without, two runs | with, three runs |
+| --- | --- | --- |
+| CPU seconds per million events | 2.12, 2.11 | 2.30, 2.29, 2.17 |
+| latency p50, ms | 1.15, 1.14 | 1.30, 1.33, 1.27 |
+| latency p99, ms | 2.9, 2.8 | 4.1, 4.2, 3.5 |
+| freshness p99, ms | 420, 395 | 395, 463, 376 |
+| audits or polls refused, warm-up included | 0, 0 | 1, 1, 0 |
+
+On full CPUs it costs more. On the second machine, where neither side kept up (75f7818), gateways with TLS answered 10,336, 46,866 and
+35,078 of the 50,000 queries a second, and those without at least 49,993. To measure it, set these before the command above:
+
+```sh
+export PGPASSWORD=$(bin/tidemark credentials --dir /tmp/keys --hosts 127.0.0.1)
+export TIDEMARK_CREDENTIALS=/tmp/keys PGSSLROOTCERT=/tmp/keys/server.crt
+```
+
+## Queries against PostgreSQL
+
+pgbench runs each shape on the main job's views, of 2 million keys, and on PostgreSQL 15 with the same rows and the same 3 cores.
+Nothing is ingested meanwhile, and both gave the same answers. Figures are Tidemark's queries per CPU second over PostgreSQL's.
+The goal for point reads is 2. Single runs of 3 s on the first machine, at commit cf2062a.
+
+```sh
+bin/tidemark bench queries --engine-cores 3 --nodes 1 --seconds 3 --protocols simple,prepared
+```
+
+| one node | prepared, 12 clients | prepared, 192 | plain text, 12 | plain text, 192 |
+| --- | --- | --- | --- | --- |
+| price_check, per CPU second | 58,989 / 41,104 | 87,813 / 22,854 | 68,829 / 32,902 | 95,501 / 15,469 |
+| price_check | **1.44** | 3.84 | 2.09 | 6.17 |
+| fraud_check | **1.56** | 3.99 | 2.54 | 6.48 |
+| basket_check | 2.43 | 6.75 | 3.40 | 9.62 |
+| seller_dashboard | **1.71** | 4.40 | 3.33 | 5.97 |
+
+With three nodes on those cores, two runs of the prepared price_check gave **0.32** and **0.47** with 12 clients, and 2.83 and 2.58
+with 192. Each round of queries then waits for a second node, and few clients share that cost poorly. A single node with three
+cores serves queries on one thread, so with 12 clients PostgreSQL answers more prepared queries a second.
+
+| one client, prepared | audit | few_groups | count | filter | top_10 | many_groups | join | sort | all_rows |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| ratio | 1.24 | 0.90 | 1.03 | 1.04 | 1.54 | 1.56 | 1.52 | 1.03 | 0.93 |
+
+All but the first two of these are from commit 119ca9d, before scans became cheaper.
