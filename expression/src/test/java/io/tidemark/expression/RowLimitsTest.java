@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each of these rows took seconds, or megabytes, before it had a limit. */
 @Timeout(60)
+@Tag("slow")
 class RowLimitsTest {
   private static final String HUGE = "a".repeat(500_000);
   private static final SqlType PRICE = SqlType.numeric(12, 2);

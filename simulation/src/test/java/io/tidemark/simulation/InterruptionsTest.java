@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * How long commits pause, in simulated time, when one thing happens to six busy nodes, and what the
  * cluster changes because of it. Every answer is checked all the while.
  */
+@Tag("slow")
 class InterruptionsTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Duration UNNOTICED = Duration.ofMillis(500);
