@@ -100,3 +100,18 @@ Commit 39c005e takes 2.16 CPU seconds per million events on one 32-core EPYC mac
 keep up. We first feared a regression in the last commits, and the 15-minute run on the first machine ruled that out. The kernels differ (7.3 and 6.18),
 and so may the processors' generations and their neighbours. We did not profile on the second. Only the comparison in turn on one machine says what the code gained: 36% less CPU time
 at the median, with all queries answered.
+
+## Where the halving stands
+
+[The manual](../docs/performance.md#the-main-job) has three runs each of 0da04814 and release 0.1.0 with clients that retry. The release answers
+almost no queries there, so its CPU time covers less work. For a fairer pair, each ran once more at the full load on 8 cores of an otherwise idle EPYC
+of family 26, where a random read of 1 GiB took 445 to 598 ns. The release had its own best conditions: root, no retries, and 55 s of warm-up instead of 40.
+
+| | CPU s per million events | fresh after | freshness p99 | latency p99 | slowest audit |
+| --- | --- | --- | --- | --- | --- |
+| d15f5335 | 2.81 | 37 s | 429 ms | 25 ms | 1.6 s |
+| 0.1.0 | 3.33 | never; 20 s behind | 18.7 s | 77 ms | 12.2 s |
+
+Both answered every query in the measured seconds, and all answers were right. That is 0.84 of the release's CPU time in one pair, against a goal of
+0.5. The parts had promised more: 0.54 to 0.63 for the write path, and 0.87 for a query. What shorter epochs, two more stages and the new reader
+give back has not been profiled.
