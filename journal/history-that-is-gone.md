@@ -44,3 +44,8 @@ They are rows of one table in chunks, and name their source only by text.
 | **Sweeping each shard in the epoch of the drop** (built) | Covers old rows, and changes no layout. | That epoch reads all rejected events. |
 
 A shard stores the ids of the sources that its rows belong to, so a drop and a create that reach workers in one epoch are still told apart.
+
+The sweep first told nobody, so a user's view over the table kept a dropped source's payloads. Such views are now compiled for an input
+that retracts, and the sweep sends them the deleted rows. The table itself keeps its layout. A view that 0.1.0 stored has state that
+only grows (a `max` keeps one value), so it fails with a request for `CREATE OR REPLACE` once a row is deleted under it. Refusing the
+`DROP SOURCE` instead would have missed sources that were dropped before the upgrade.

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.dataflow.graph.ViewGraphs;
 import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -303,6 +306,60 @@ class ViewsTest {
     wide.step();
     assertThat(wide.read("tidemark.rejected_events"))
         .containsExactlyInAnyOrder("quiet,0,1,bad,kept", "noisy,0,1,bad,new");
+  }
+
+  @Test
+  void viewsOverRejectedEventsLoseThoseOfADroppedSource() {
+    String create = "CREATE SOURCE noisy (n int) WITH (connector = 'test')";
+    Map<String, String> queries =
+        Map.of(
+            "copied", "SELECT source, payload FROM tidemark.rejected_events",
+            "worst", "SELECT min(source), max(payload) FROM tidemark.rejected_events",
+            "latest",
+                "SELECT source, payload FROM tidemark.rejected_events"
+                    + " ORDER BY event_offset DESC LIMIT 1");
+    for (int seed = 0; seed < 20; seed++) {
+      Engine own = new Engine(4, seed).create(create).create(create.replace("noisy", "quiet"));
+      own.insert("tidemark.rejections", "quiet,0,1,bad,kept", "noisy,0,2,bad,secret");
+      for (int offset = 3; offset < 50; offset++) {
+        own.insert("tidemark.rejections", "noisy,0," + offset + ",bad,secret").step();
+      }
+      queries.forEach((name, sql) -> own.create("CREATE MATERIALIZED VIEW " + name + " AS " + sql));
+      own.create("CREATE MATERIALIZED VIEW second AS SELECT DISTINCT source, payload FROM copied");
+      // The drop finds the views at all points of their builds.
+      IntStream.range(0, seed).forEach(_ -> own.step());
+      own.drop("noisy").commit();
+      for (String name : List.of("copied", "worst", "latest", "second")) {
+        assertThat(own.read(name)).as(name).containsExactly("quiet,kept");
+      }
+    }
+  }
+
+  @Test
+  void aViewOfTheFirstReleaseAsksToBeReplacedOnceItsRejectedEventsAreDeleted() {
+    engine.create("CREATE SOURCE noisy (n int) WITH (connector = 'test')");
+    Catalog catalog =
+        Sql.create(
+            engine.catalog(),
+            "CREATE MATERIALIZED VIEW old AS SELECT payload FROM tidemark.rejected_events");
+    Relation.View view = (Relation.View) catalog.find("old").orElseThrow();
+    engine.adopt(
+        catalog.updating(
+            new Relation.View(
+                view.id(),
+                view.name(),
+                view.columns(),
+                view.definition(),
+                view.plan(),
+                view.options(),
+                view.indexKey(),
+                false,
+                view.starts(),
+                0)));
+    engine.insert("tidemark.rejections", "noisy,0,1,bad,secret").commit();
+    assertThat(engine.read("old")).containsExactly("secret");
+    engine.drop("noisy").commit();
+    assertThatThrownBy(() -> engine.read("old")).hasMessageContaining("CREATE OR REPLACE");
   }
 
   @Test

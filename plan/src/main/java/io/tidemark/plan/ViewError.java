@@ -22,6 +22,8 @@ public record ViewError(
   private static final String OVERLOAD = "its sources wait until a backlog has been worked off";
   private static final String LOST_RANKS =
       "CREATE OR REPLACE is needed, since release 0.1.0 did not keep all rows for dense_rank()";
+  private static final String KEPT_REJECTIONS =
+      "CREATE OR REPLACE is needed, since release 0.1.0 cannot take back deleted rejected events";
   private static final String TOO_LARGE = "a join has stopped because it would make more than ";
 
   /** Counts the shards' tables that a building view has begun to load and not finished. */
@@ -43,6 +45,11 @@ public record ViewError(
   /** Says that a view of release 0.1.0 has forgotten rows that it may need. */
   public static ViewError lostRanks(RelationId view) {
     return new ViewError(view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, LOST_RANKS, "", 1);
+  }
+
+  /** Says that a view of release 0.1.0 may count rejected events that have been deleted. */
+  public static ViewError keptRejections(RelationId view) {
+    return new ViewError(view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, KEPT_REJECTIONS, "", 1);
   }
 
   /** Says that a join has stopped for good. */
@@ -85,6 +92,7 @@ public record ViewError(
   /** Returns whether only a new definition ends the error. */
   public boolean lastsForGood() {
     return message.equals(LOST_RANKS)
+        || message.equals(KEPT_REJECTIONS)
         || message.startsWith(TOO_LARGE)
         || message.startsWith(SUSPENDED);
   }

@@ -13,6 +13,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.SortKey;
+import io.tidemark.plan.SystemRelations;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -179,6 +180,17 @@ final class ViewCompiler {
     return new Edge(edge.origin(), node.traits(), edge.pipeline());
   }
 
+  /** Rejected events are stored as if they only grew, yet some are deleted. */
+  private Edge scanned(RelationId relation) {
+    Edge edge = others.scan(relation);
+    if (!relation.equals(SystemRelations.REJECTED_EVENTS.id()) || view.layoutVersion() == 0) {
+      return edge;
+    }
+    Traits traits = edge.atOrigin();
+    return new Edge(
+        edge.origin(), new Traits(traits.placement(), traits.uniqueKey(), true), edge.pipeline());
+  }
+
   private List<Edge> edges(Rel rel) {
     Optional<TimeFilter> timed = TimeFilter.of(rel);
     if (timed.isPresent()) {
@@ -195,7 +207,7 @@ final class ViewCompiler {
       return List.of(bounded.get());
     }
     return switch (rel) {
-      case Rel.Scan scan -> List.of(others.scan(scan.relation()));
+      case Rel.Scan scan -> List.of(scanned(scan.relation()));
       case Rel.Values values -> constants(values);
       case Rel.Filter(Rel input, Expr condition) -> extend(input, rows -> rows.filter(condition));
       case Rel.Project(Rel input, List<Expr> outputs) ->

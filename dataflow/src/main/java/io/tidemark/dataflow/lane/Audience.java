@@ -84,7 +84,7 @@ final class Audience {
     send(reader, keys, values, 1);
   }
 
-  /** Takes back stored rows that each occur once. */
+  /** Takes back stored rows. */
   void retract(RowReader reader, BytesVector keys, BytesVector values) {
     send(reader, keys, values, -1);
   }
@@ -103,7 +103,7 @@ final class Audience {
 
   private static Batch retracted(Batch rows) {
     long[] weights = new long[rows.size()];
-    Arrays.fill(weights, -1);
+    Arrays.setAll(weights, row -> -rows.weight(row));
     return new Batch(rows.columns(), rows.size(), weights);
   }
 

@@ -13,6 +13,7 @@ import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SystemRelations;
+import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
@@ -111,7 +112,11 @@ public final class Lane implements Dataflow {
     wiring.drainDirectCombiner(task);
     boolean sweeping =
         task.view().equals(SystemRelations.REJECTED_EVENTS.id())
-            && rejectionSweep.run((Node.Appending) task.node(), state, hasRecords(task));
+            && rejectionSweep.run(
+                (Node.Appending) task.node(),
+                state,
+                hasRecords(task),
+                () -> hearersOfDeletions(task, shard, state, epoch));
     if ((task.node() instanceof Node.Grouping && unloadBlocks(task))
         || hasRecords(task)
         || task.node().runsWithoutInput(shard)
@@ -127,6 +132,22 @@ public final class Lane implements Dataflow {
       }
     }
     return sweeping || hasBacklog(task, state);
+  }
+
+  /** Tunes in the views over rejected events, and fails those that can only add rows. */
+  private Audience hearersOfDeletions(
+      Schedule.Task task, int shard, ShardWriter state, EpochContext epoch) {
+    List<Route> routes = new ArrayList<>();
+    for (Route route : schedule.routesFrom(task)) {
+      if (route.edge().atOrigin().retractable()) {
+        routes.add(route);
+      } else {
+        wiring.errors.addCondition(ViewError.keptRejections(route.view()));
+      }
+    }
+    new Loader(wiring, ((Node.Unary) task.node()).table(), routes, epoch, shard, state)
+        .tuneIn(audience);
+    return audience;
   }
 
   private static boolean hasBacklog(Schedule.Task task, ShardWriter state) {

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -53,9 +54,11 @@ final class RejectionSweep {
   /**
    * Brings a shard's rejected events in line with the catalog, before any are added to them.
    *
+   * @param readers gives those who must hear of deleted rows
    * @return whether it has to go on in the next epoch
    */
-  boolean run(Node.Appending rejections, ShardWriter state, boolean adding) {
+  boolean run(
+      Node.Appending rejections, ShardWriter state, boolean adding, Supplier<Audience> readers) {
     BytesVector stored = new BytesVector();
     state.get(rejections.counter(), vectorOf(SOURCES, PROGRESS, COUNT), stored);
     long chunks = Counts.read(stored, 2);
@@ -77,7 +80,7 @@ final class RejectionSweep {
     if (!starts && !wasUnderWay) {
       return false;
     }
-    byte[] reached = sweep(known, starts ? null : stored.bytes(1), rejections, state);
+    byte[] reached = sweep(known, starts ? null : stored.bytes(1), rejections, state, readers);
     if (wasUnderWay || reached != null) {
       BytesVector progress = new BytesVector();
       if (reached == null) {
@@ -99,7 +102,8 @@ final class RejectionSweep {
       Map<Integer, Long> known,
       byte @Nullable [] after,
       Node.Appending rejections,
-      ShardWriter state) {
+      ShardWriter state,
+      Supplier<Audience> readers) {
     Map<String, Long> firstChunks = new HashMap<>();
     sources.forEach(
         source -> firstChunks.put(source.name(), known.getOrDefault(source.id().value(), 0L) + 1));
@@ -112,6 +116,7 @@ final class RejectionSweep {
       after = count == PAGE_CHUNKS ? keys.bytes(count - 1) : null;
       BytesVector changedKeys = new BytesVector();
       BytesVector changedChunks = new BytesVector();
+      BytesVector removed = new BytesVector();
       format.retain(
           (chunk, name) ->
               Varints.read(keys.data, keys.starts[chunk])
@@ -119,9 +124,11 @@ final class RejectionSweep {
           keys,
           chunks,
           changedKeys,
-          changedChunks);
+          changedChunks,
+          removed);
       if (changedKeys.size > 0) {
         state.put(rejections.table(), changedKeys, changedChunks);
+        readers.get().retract(format, changedKeys, removed);
       }
     } while (after != null && ++pages < pagesPerEpoch);
     return after;

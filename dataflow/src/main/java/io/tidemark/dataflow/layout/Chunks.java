@@ -58,14 +58,16 @@ public final class Chunks implements RowReader {
 
   /**
    * Removes the rows that fail a test of their chunk's position and their first column, a text. For
-   * each chunk that this changes it appends the key, and what is left of the chunk or NULL.
+   * each chunk that this changes it appends the key, what is left of the chunk or NULL, and a chunk
+   * of the removed rows.
    */
   public void retain(
       BiPredicate<Integer, String> kept,
       BytesVector keys,
       BytesVector chunks,
       BytesVector changedKeys,
-      BytesVector changedChunks) {
+      BytesVector changedChunks,
+      BytesVector removed) {
     for (int chunk = 0; chunk < chunks.size; chunk++) {
       inbox.clear();
       inbox.open(List.of(expand(chunks, chunk)));
@@ -73,16 +75,18 @@ public final class Chunks implements RowReader {
       BytesVector texts = (BytesVector) rows.read(records.keys, records.values).columns()[0];
       int[] next = new int[records.size()];
       int first = -1;
-      boolean changed = false;
+      int firstRemoved = -1;
       for (int row = next.length - 1; row >= 0; row--) {
         if (kept.test(chunk, texts.text(row))) {
           next[row] = first;
           first = row;
         } else {
-          changed = true;
+          next[row] = firstRemoved;
+          firstRemoved = row;
         }
       }
-      if (changed) {
+      if (firstRemoved >= 0) {
+        append(records, firstRemoved, next, removed);
         changedKeys.addFrom(keys, chunk);
         if (first < 0) {
           changedChunks.addNull();
