@@ -37,14 +37,23 @@ it is rejected in a column with places.
 ## Placeholders for unchanged values
 
 Rejecting such an update leaves the stock beside the large value stale, so the operator that holds the old row fills the value in. It
-recognises the placeholder itself, which spares the events a further column. It cannot reject an event, so if it has no old row the
-placeholder stays visible. NULL would look like an answer.
+recognises the placeholder itself, which spares the events a further column. If it has no old row it rejects the event, for which
+`rejected_events` runs one stage later while a Debezium source exists. At first the placeholder stayed visible, but a view that takes its
+length or groups by it hides it again. NULL would look like an answer, and a view error would fail every read for one row.
+
+## Truncates
+
+A truncate is one record in one partition, and nothing orders it against the records of the others. Applying it would need the
+database's own log position in every stored row, and a paced sweep of all shards. Debezium does not send truncates by default, so the
+source stops instead.
 
 ## Stored sources
 
 Under the new rule `"A"` in a `key_column` loses its quotes, and a view grouped by it would get a second row for the same key. Stored rows
 cannot be migrated, because views derive from them. So `CREATE SOURCE` records `key_version = '2'` where the rules differ, and a source
-without it keeps the first.
+without it keeps the first. For `bytea` that holds only for keys that are text. A binary key is never meant as escapes, so it is taken
+as it is, and each of its records also deletes the key that 0.1.0 made of it. Binary keys must not go through the search for a registry's
+header either: a tombstone has no value to tell the two apart, and its delete was lost.
 
 **A wrong guess.** A registry's header seemed safe to strip from any key. But `LongSerializer` writes 3,224,115 as a zero, four more bytes
 and `123`. A header now needs an id other than zero, and eight bytes count as a framed number only if the value is not bare.

@@ -92,12 +92,18 @@ public final class Functions {
     if (!canCast(operand.type(), to, context)) {
       throw Coercions.cannotCast(operand.type(), to);
     }
+    SqlType each = to.element() == null ? to : to.element();
     if (context == CastContext.EXPLICIT
-        && to.kind() == Kind.VARCHAR
-        && to.precision() != SqlType.ANY) {
-      Expr length = new Expr.Literal(Integer.toString(to.precision()), SqlType.INTEGER);
-      return Coercions.convert(
-          call("left", List.of(Coercions.convert(operand, SqlType.TEXT), length)), to);
+        && each.kind() == Kind.VARCHAR
+        && each.precision() != SqlType.ANY) {
+      Expr length = new Expr.Literal(Integer.toString(each.precision()), SqlType.INTEGER);
+      Expr cut =
+          to.element() == null
+              ? call("left", List.of(Coercions.convert(operand, SqlType.TEXT), length))
+              : call(
+                  "left of each",
+                  List.of(Coercions.convert(operand, SqlType.arrayOf(SqlType.TEXT)), length));
+      return Coercions.convert(cut, to);
     }
     return Coercions.convert(operand, to);
   }

@@ -31,6 +31,12 @@ public final class Placeholders {
     return "debezium".equals(source.options().get("envelope"));
   }
 
+  /** Returns the reason for rejecting an event whose placeholder stands for no known value. */
+  public static String whyIncomplete(String column) {
+    return "column \"%s\": Debezium left out a value that the source never had: set the table's REPLICA IDENTITY to FULL"
+        .formatted(column);
+  }
+
   /** Returns whether the value in a row is a placeholder. */
   public static boolean standsAt(Vector column, int row) {
     if (column instanceof BytesVector texts && !texts.isNull(row)) {

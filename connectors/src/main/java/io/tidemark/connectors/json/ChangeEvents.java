@@ -9,19 +9,38 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeEvents {
   private final ConnectJson connect;
   private final boolean spelled;
+  private final boolean stopsAtTruncate;
+  private boolean truncates;
   private JsonValue before = JsonValue.NULL;
   private JsonValue after = JsonValue.NULL;
   private boolean typed;
   private boolean updates;
 
   /** Events are {@code spelled} if their values were already rewritten by an Avro schema. */
-  public ChangeEvents(List<Column> columns, boolean spelled) {
+  public ChangeEvents(List<Column> columns, boolean spelled, boolean stopsAtTruncate) {
+    this.stopsAtTruncate = stopsAtTruncate;
     connect = new ConnectJson(columns);
     this.spelled = spelled;
   }
 
+  /** Returns whether the source must stop at an event, because it empties the table. */
+  public boolean stopsAt(byte[] bytes, int from, int end) {
+    // Most events are spared a second reading by their lack of the string "t".
+    for (int at = from + 2; stopsAtTruncate && at < end; at++) {
+      if (bytes[at - 1] == 't' && bytes[at] == '"' && bytes[at - 2] == '"') {
+        try {
+          return !open(bytes, from, end) && truncates;
+        } catch (UnreadableEvent e) {
+          return truncates;
+        }
+      }
+    }
+    return false;
+  }
+
   /** Moves to an event, and returns whether it deletes its row. */
   public boolean open(byte[] bytes, int from, int end) throws UnreadableEvent {
+    truncates = false;
     JsonValue event = new JsonValue(bytes, RegistryHeader.skip(bytes, from, end), end);
     List<Member> members = event.members();
     typed = spelled;
@@ -44,6 +63,7 @@ public final class ChangeEvents {
     after = JsonValue.field(members, "after");
     String op = JsonValue.field(members, "op").text();
     updates = op.equals("u");
+    truncates = op.equals("t");
     return switch (op) {
       case "c", "r", "u" -> {
         if (!after.startsWith('{')) {
@@ -54,7 +74,7 @@ public final class ChangeEvents {
       case "d" -> true;
       case "t" ->
           throw new UnreadableEvent(
-              "the table was truncated, which a source cannot follow: its rows remain");
+              "the table was truncated, and its rows remain since on_truncate = 'ignore'");
       case "null" ->
           throw new UnreadableEvent(
               "the event has no \"op\", as Debezium's have: read plain rows with envelope ="

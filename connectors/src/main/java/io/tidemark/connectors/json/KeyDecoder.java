@@ -4,6 +4,7 @@ import io.tidemark.connectors.json.JsonValue.Member;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import io.tidemark.types.codec.RowOrder;
 import io.tidemark.types.text.Utf8;
 import java.util.BitSet;
 import java.util.List;
@@ -22,6 +23,8 @@ public final class KeyDecoder {
     ANY,
     /** As text or JSON, in which a {@code bytea} is spelled out. */
     SPELLED,
+    /** As {@link #SPELLED}, except that a {@code bytea} takes a key that is no text as it is. */
+    SPELLED_OR_BINARY,
     /** By Debezium, as JSON. */
     DEBEZIUM,
     /** As the column's text or bytes, with no JSON to be looked for. */
@@ -60,6 +63,10 @@ public final class KeyDecoder {
       return null;
     }
     int end = from + length;
+    if (isOnceMisread(bytes, from, end)) {
+      rows.addBytes(bytes, from, end);
+      return null;
+    }
     boolean ownBytes =
         (only == SqlType.Kind.BYTEA && (style == Style.ANY || style == Style.VERBATIM))
             || (only == SqlType.Kind.UUID && length == UUID_BYTES && isBinary(bytes, from, end));
@@ -94,6 +101,32 @@ public final class KeyDecoder {
     return problem != null && isBinary(bytes, from, end)
         ? "it is binary, and only a bytea column takes a key's own bytes"
         : problem;
+  }
+
+  /**
+   * Adds the other key under which release 0.1.0 may have stored the row of the key just added, and
+   * returns whether there is one. That release took backslashes in a binary key for escapes.
+   */
+  public boolean addFormerReading(byte[] bytes, int from, int length) {
+    int end = from + length;
+    if (!isOnceMisread(bytes, from, end)) {
+      return false;
+    }
+    int count = column(0).size;
+    boolean quoted = bytes[from] == '"' && rows.scanString(bytes, from, end);
+    boolean differs =
+        (quoted ? rows.addScanned() : rows.addText(bytes, from, end)) == null
+            && RowOrder.compareValues(column(0), count - 1, column(0), count) != 0;
+    if (!differs) {
+      keepFirst(count);
+    }
+    return differs;
+  }
+
+  private boolean isOnceMisread(byte[] bytes, int from, int end) {
+    return style == Style.SPELLED_OR_BINARY
+        && only == SqlType.Kind.BYTEA
+        && isBinary(bytes, from, end);
   }
 
   /** Adds the key's columns from a row of Debezium's, whose schema may have been applied. */

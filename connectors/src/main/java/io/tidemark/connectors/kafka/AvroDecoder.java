@@ -23,6 +23,7 @@ final class AvroDecoder implements RecordDecoder {
 
   private final Schemas schemas;
   private final boolean avroKeys;
+  private final boolean stopsAtTruncate;
   private final RecordDecoder json;
   private final AvroToJson text;
 
@@ -35,12 +36,14 @@ final class AvroDecoder implements RecordDecoder {
       Schemas schemas,
       List<Column> columns,
       boolean avroKeys,
+      boolean stopsAtTruncate,
       @Nullable SqlType keyType,
       RecordDecoder json) {
     text = new AvroToJson(columns);
     this.keyType = keyType;
     this.schemas = schemas;
     this.avroKeys = avroKeys;
+    this.stopsAtTruncate = stopsAtTruncate;
     this.json = json;
   }
 
@@ -53,6 +56,25 @@ final class AvroDecoder implements RecordDecoder {
   @Override
   public Optional<String> obstacle() {
     return schemas.obstacle();
+  }
+
+  @Override
+  public boolean isTruncate(RecordCursor record) {
+    // Avro writes the operation as its doubled length and a letter.
+    if (!stopsAtTruncate || !record.valueHas(2, 't')) {
+      return false;
+    }
+    try {
+      rewritten.valueStart = text.size();
+      rewritten.valueLength =
+          rewrite(true, null, record.bytes, record.valueStart, record.valueLength);
+      rewritten.bytes = text.bytes();
+      return json.isTruncate(rewritten);
+    } catch (UnreadableAvro e) {
+      return false;
+    } finally {
+      text.clear();
+    }
   }
 
   @Override

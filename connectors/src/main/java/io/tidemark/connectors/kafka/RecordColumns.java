@@ -101,6 +101,11 @@ final class RecordColumns implements RecordDecoder {
   }
 
   @Override
+  public boolean isTruncate(RecordCursor record) {
+    return fields.isTruncate(record);
+  }
+
+  @Override
   public Optional<String> obstacle() {
     return fields.obstacle();
   }

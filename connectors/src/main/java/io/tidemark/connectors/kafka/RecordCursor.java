@@ -90,6 +90,16 @@ final class RecordCursor {
     return Arrays.copyOf(times, count);
   }
 
+  /** Returns whether the value has these two bytes in a row. */
+  boolean valueHas(int first, int second) {
+    for (int i = valueStart + 1; i < valueStart + valueLength; i++) {
+      if (bytes[i] == second && bytes[i - 1] == first) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   byte[] copyOfValue() {
     return Arrays.copyOfRange(bytes, valueStart, valueStart + Math.max(0, valueLength));
   }

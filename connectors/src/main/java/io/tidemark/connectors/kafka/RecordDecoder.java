@@ -20,6 +20,11 @@ interface RecordDecoder {
     return Optional.empty();
   }
 
+  /** Returns whether the record says that its table was emptied, which a source cannot follow. */
+  default boolean isTruncate(RecordCursor record) {
+    return false;
+  }
+
   /** Adds or rejects the record, at the latest in the next {@link #settle}. */
   void add(int partition, RecordCursor record, SourceReader.Sink sink);
 

@@ -32,6 +32,7 @@ final class RecordFormat {
   private final List<Integer> primaryKey;
   private final @Nullable Registry registry;
   private final boolean debezium;
+  private final boolean stopsAtTruncate;
   private final ValueParser parser;
 
   /** The type of {@code key_column}, if there is one. */
@@ -61,6 +62,7 @@ final class RecordFormat {
     this.primaryKey = primaryKey.stream().map(fields::indexOf).toList();
     registry = format.equals("avro") ? new Registry(options) : null;
     debezium = options.optionalText("envelope").orElse("").equals("debezium");
+    stopsAtTruncate = debezium && options.choice("on_truncate", "stop", "ignore").equals("stop");
     parser = new ValueParser(timestampUnit(options));
     keyColumnType =
         parts.keySet().stream()
@@ -103,6 +105,7 @@ final class RecordFormat {
               new Schemas(registry, clock),
               columns,
               avroPrimaryKey || avroKeyColumn,
+              stopsAtTruncate,
               primaryKey.size() > 1 ? null : keyType,
               decoder);
     }
@@ -122,10 +125,13 @@ final class RecordFormat {
     KeyDecoder.Style style;
     if (debezium && registry == null) {
       style = KeyDecoder.Style.DEBEZIUM;
+    } else if (avroPrimaryKey) {
+      style = KeyDecoder.Style.SPELLED;
     } else {
-      style = avroPrimaryKey || firstKeyVersion ? KeyDecoder.Style.SPELLED : KeyDecoder.Style.ANY;
+      style = firstKeyVersion ? KeyDecoder.Style.SPELLED_OR_BINARY : KeyDecoder.Style.ANY;
     }
-    ChangeEvents changes = debezium ? new ChangeEvents(read, registry != null) : null;
+    ChangeEvents changes =
+        debezium ? new ChangeEvents(read, registry != null, stopsAtTruncate) : null;
     return new UpsertDecoder(read, primaryKey, style, parser, changes);
   }
 

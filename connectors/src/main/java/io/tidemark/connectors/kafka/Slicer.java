@@ -2,6 +2,7 @@ package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceReader;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Arrays;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -181,7 +182,8 @@ final class Slicer {
     while (count < most && record.next()) {
       if (record.offset >= order.limit()
           || (record.timeMillis > order.horizonMillis() && count > 0)
-          || !decoder.isReadyFor(record)) {
+          || !decoder.isReadyFor(record)
+          || endsAtTruncate()) {
         record.at = start;
         open.remaining -= count;
         return count > 0;
@@ -194,6 +196,19 @@ final class Slicer {
     }
     open.remaining -= count;
     return true;
+  }
+
+  /** Lets the records before a truncate be read, and then stops the source. */
+  private boolean endsAtTruncate() throws UnreadableLog {
+    boolean truncates = decoder.isTruncate(record);
+    if (truncates && count == 0) {
+      throw new UnreadableLog(
+          ("the event at offset %d says that the table was truncated, which a source cannot follow:"
+                  + " create the source again with start_at = '%s', or keep its rows with"
+                  + " on_truncate = 'ignore'")
+              .formatted(record.offset, Instant.ofEpochMilli(record.timeMillis + 1)));
+    }
+    return truncates;
   }
 
   private void note(int size) {

@@ -49,6 +49,12 @@ final class UpsertDecoder implements RecordDecoder {
   }
 
   @Override
+  public boolean isTruncate(RecordCursor record) {
+    return changes != null
+        && changes.stopsAt(record.bytes, record.valueStart, record.valueStart + record.valueLength);
+  }
+
+  @Override
   public void add(int partition, RecordCursor record, SourceReader.Sink sink) {
     String reason = add(partition, record);
     if (reason != null) {
@@ -68,16 +74,25 @@ final class UpsertDecoder implements RecordDecoder {
       if (!deletes && record.keyLength < 0) {
         checkKeyIsKept(row);
       }
-      positions[Upserts.PARTITION].add(partition);
-      positions[Upserts.TIME_MILLIS].add(record.timeMillis);
-      positions[Upserts.OFFSET].add(record.offset);
-      positions[Upserts.TOMBSTONE].add(deletes ? 1 : 0);
+      addPosition(partition, record, deletes);
+      if (keys.addFormerReading(record.bytes, record.keyStart, record.keyLength)) {
+        values.addNulls();
+        var _ = completeKey(0, row + 1, true);
+        addPosition(partition, record, true);
+      }
       return null;
     } catch (UnreadableEvent e) {
       keys.keepFirst(row);
       values.keepFirst(row);
       return e.reason();
     }
+  }
+
+  private void addPosition(int partition, RecordCursor record, boolean deletes) {
+    positions[Upserts.PARTITION].add(partition);
+    positions[Upserts.TIME_MILLIS].add(record.timeMillis);
+    positions[Upserts.OFFSET].add(record.offset);
+    positions[Upserts.TOMBSTONE].add(deletes ? 1 : 0);
   }
 
   /** Adds the new row, or else adds NULLs and returns true for a delete. */
@@ -107,8 +122,7 @@ final class UpsertDecoder implements RecordDecoder {
   private @Nullable String unknownValue(int row) {
     for (int column = 0; column < columns.size(); column++) {
       if (Placeholders.standsAt(values.column(column), row)) {
-        return "column \"%s\": Debezium left out the value of a new row: set the table's REPLICA IDENTITY to FULL"
-            .formatted(columns.get(column).name());
+        return Placeholders.whyIncomplete(columns.get(column).name());
       }
     }
     return null;

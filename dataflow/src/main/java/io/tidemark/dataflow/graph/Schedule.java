@@ -3,7 +3,9 @@ package io.tidemark.dataflow.graph;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Placeholders;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SystemRelations;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -65,19 +67,19 @@ public final class Schedule {
         .relations()
         .filter(relation -> !catalog.suspended().containsKey(relation.id()))
         .flatMap(graphs::maintaining)
-        .forEach(this::add);
+        .forEach(graph -> add(graph, firstStage(graph, catalog)));
     tasks.forEach(this::addRoutes);
     tasksByStage =
         tasks.stream()
             .collect(Collectors.groupingBy(Task::stage, TreeMap::new, Collectors.toList()));
   }
 
-  private void add(ViewGraph graph) {
+  private void add(ViewGraph graph, int firstStage) {
     Relation view = graph.relation();
     List<Task> own = new ArrayList<>();
     tasksByView.put(view.id(), own);
     for (Node node : graph.nodes()) {
-      int stage = FIRST_SHARD_STAGE;
+      int stage = firstStage;
       for (Input input : node.inputs()) {
         for (Edge edge : input.edges()) {
           stage = Math.max(stage, stageOf(view.id(), edge) + (canStay(edge, input) ? 0 : 1));
@@ -87,6 +89,17 @@ public final class Schedule {
       channelCount += node.inputs().size() + (node instanceof Node.Grouping ? 1 : 0);
     }
     tasks.addAll(own);
+  }
+
+  /** A Debezium source rejects some events only in the first stage, where it finds their rows. */
+  private static int firstStage(ViewGraph graph, Catalog catalog) {
+    boolean waits =
+        graph.relation().id().equals(SystemRelations.REJECTED_EVENTS.id())
+            && catalog
+                .relations()
+                .anyMatch(relation ->
+                    relation instanceof Relation.Source source && Placeholders.occurIn(source));
+    return FIRST_SHARD_STAGE + (waits ? 1 : 0);
   }
 
   private void addRoutes(Task task) {

@@ -30,18 +30,26 @@ import io.tidemark.dataflow.topn.TopNOperator;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Makes the runner of each kind of node. */
-record NodeRunners(Schedule schedule, ErrorLog errors, FanOutBudget fanOut, int shardCount) {
+record NodeRunners(
+    Schedule schedule,
+    ErrorLog errors,
+    Consumer<Batch> rejections,
+    FanOutBudget fanOut,
+    int shardCount) {
   NodeRunner of(Schedule.Task task) {
     return switch (task.node()) {
       case Node.Grouping node -> new GroupingRunner(node, rowsOf(task).reader());
-      case Node.Upserting node -> new UpsertRunner(node, rowsOf(task).reader());
+      case Node.Upserting node ->
+          new UpsertRunner(node, task.graph().relation(), rowsOf(task).reader(), rejections);
       case Node.Expiring node -> new ExpiringRunner(node, fanOut, errors);
       case Node.Repeating node ->
           new OperatorRunner(

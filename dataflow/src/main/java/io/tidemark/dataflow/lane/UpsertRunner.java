@@ -8,6 +8,8 @@ import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.layout.CountedRows;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.plan.Placeholders;
+import io.tidemark.plan.Rejections;
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
@@ -17,6 +19,7 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Keeps the last record of each key of an upsert source. A key belongs to the partition that holds
@@ -30,7 +33,9 @@ final class UpsertRunner implements NodeRunner {
   private static final int STORED = -1;
 
   private final Node.Upserting node;
+  private final Relation source;
   private final RowReader reader;
+  private final Consumer<Batch> rejections;
   private final CountedRows events;
   private final RowFormat format;
   private final int width;
@@ -45,7 +50,9 @@ final class UpsertRunner implements NodeRunner {
   private long[] owners = {};
   private int[] latest = {};
 
-  UpsertRunner(Node.Upserting node, RowReader reader) {
+  UpsertRunner(Node.Upserting node, Relation source, RowReader reader, Consumer<Batch> rejections) {
+    this.source = source;
+    this.rejections = rejections;
     this.node = node;
     this.reader = reader;
     List<SqlType> types = node.input().types();
@@ -110,6 +117,11 @@ final class UpsertRunner implements NodeRunner {
     for (int column = 0; node.placeholders() && column < width; column++) {
       fillPlaceholders(batch, column, stored[column], keys.size);
     }
+    for (int key = 0; node.placeholders() && key < keys.size; key++) {
+      if (latest[key] != STORED) {
+        rejectIfIncomplete(batch, latest[key]);
+      }
+    }
 
     int[] rows = Arrays.stream(latest, 0, keys.size).map(row -> row == STORED ? 0 : row).toArray();
     BytesVector winners = format.encodeRests(columns, rows, keys.size);
@@ -152,6 +164,24 @@ final class UpsertRunner implements NodeRunner {
         values.setFrom(latest[key], stored, key);
       } else if (donors[key] != STORED && field(columns, Upserts.TOMBSTONE, donors[key]) == 0) {
         values.setFrom(latest[key], values, donors[key]);
+      }
+    }
+  }
+
+  /** Rejects an update whose placeholder found no value. Its key then has no row. */
+  private void rejectIfIncomplete(Batch batch, int row) {
+    Vector[] columns = batch.columns();
+    for (int column = 0; column < width; column++) {
+      if (Placeholders.standsAt(columns[column], row)
+          && field(columns, Upserts.TOMBSTONE, row) == 0) {
+        ((LongVector) columns[width + Upserts.TOMBSTONE]).values[row] = 1;
+        rejections.accept(
+            Rejections.row(
+                source.name(),
+                (int) field(columns, Upserts.PARTITION, row),
+                field(columns, Upserts.OFFSET, row),
+                Placeholders.whyIncomplete(source.columns().get(column).name()),
+                ErrorLog.shortened(ErrorLog.describe(source.types(), batch, row))));
       }
     }
   }

@@ -19,6 +19,7 @@ import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.Rack;
 import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.plan.SortKey;
+import io.tidemark.plan.SystemRelations;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
@@ -72,7 +73,8 @@ final class Wiring {
     List<Schedule.Task> tasks = schedule.tasks();
     List<RelationId> ofTasks = tasks.stream().map(Schedule.Task::view).toList();
     List<RelationId> ofRoutes = schedule.routes().stream().map(Route::view).toList();
-    NodeRunners makers = new NodeRunners(schedule, errors, limits.fanOut(), shardCount);
+    NodeRunners makers =
+        new NodeRunners(schedule, errors, this::reject, limits.fanOut(), shardCount);
     runners = new Rack<>(budget, ofTasks, task -> makers.of(tasks.get(task)), _ -> {});
     senders = new Rack<>(budget, ofRoutes, this::newSender, _ -> {});
     sendingCombiners =
@@ -159,6 +161,12 @@ final class Wiring {
 
   private void setAside(RelationId view, Batch row) {
     skippedRoutes(view).forEach(route -> sender(route, 1).accept(row));
+  }
+
+  private void reject(Batch rejection) {
+    schedule
+        .routesFrom(new Edge.Events(SystemRelations.REJECTIONS.id()))
+        .forEach(route -> sender(route, 1).accept(rejection));
   }
 
   private Sender newSender(int number) {

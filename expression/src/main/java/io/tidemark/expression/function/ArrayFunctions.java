@@ -5,6 +5,7 @@ import static io.tidemark.types.SqlType.INTEGER;
 import static io.tidemark.types.SqlType.TEXT;
 
 import io.tidemark.expression.CastContext;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
@@ -49,6 +50,11 @@ final class ArrayFunctions {
                   INTEGER,
                   a -> (a.integer(1) == 1 && a.array(0).size > 0) ? a.array(0).size : null));
     }
+    add(
+        registry,
+        "left of each",
+        List.of(INTEGER),
+        (types, _) -> Overload.byRow(types, types.getFirst(), ArrayFunctions::leftOfEach));
     add(
         registry,
         "array_to_string",
@@ -127,6 +133,21 @@ final class ArrayFunctions {
             }
           }
         });
+  }
+
+  /** Cuts each text of an array to a number of characters. */
+  private static Vector leftOfEach(Arguments row) {
+    BytesVector texts = (BytesVector) row.array(0);
+    BytesVector cut = new BytesVector();
+    for (int i = 0; i < texts.size; i++) {
+      if (texts.isNull(i)) {
+        cut.addNull();
+      } else {
+        int[] kept = texts.text(i).codePoints().limit(row.integer(1)).toArray();
+        cut.add(new String(kept, 0, kept.length));
+      }
+    }
+    return cut;
   }
 
   private static String join(SqlType element, Arguments row) {

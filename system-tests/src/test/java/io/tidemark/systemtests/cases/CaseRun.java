@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.StringJoiner;
 import java.util.TimeZone;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.PGConnection;
@@ -58,6 +59,7 @@ final class CaseRun implements AutoCloseable {
         awaitRecords();
         assertThat(rowsOf(step.text())).containsExactlyInAnyOrderElementsOf(step.rows());
       }
+      case "await" -> awaitRows(step);
       case "send" -> topics.send(step.head(), step.tail());
       case "schema" -> topics.register(step.head(), step.tail());
       case "connect" -> {
@@ -119,6 +121,14 @@ final class CaseRun implements AutoCloseable {
     for (Matcher made = CREATION.matcher(sql); made.find(); ) {
       drops.add("DROP %s IF EXISTS %s CASCADE".formatted(made.group(1), made.group(2)));
     }
+  }
+
+  private void awaitRows(Step step) throws SQLException, InterruptedException {
+    long end = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
+    while (!rowsOf(step.text()).equals(step.rows()) && System.nanoTime() < end) {
+      Thread.sleep(50);
+    }
+    assertThat(rowsOf(step.text())).isEqualTo(step.rows());
   }
 
   private void awaitRecords() throws SQLException {

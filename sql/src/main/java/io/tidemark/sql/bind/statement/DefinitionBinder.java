@@ -38,7 +38,8 @@ final class DefinitionBinder {
 
   /** Those that say how to reach a source's events, and not which they are or what they mean. */
   private static final Pattern CONNECTION_OPTION =
-      Pattern.compile("brokers|security_protocol|(sasl|ssl)_.*|registry.*|unknown_schema");
+      Pattern.compile(
+          "brokers|security_protocol|(sasl|ssl)_.*|registry.*|unknown_schema|on_truncate");
 
   private DefinitionBinder() {}
 
