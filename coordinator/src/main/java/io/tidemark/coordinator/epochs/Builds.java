@@ -220,7 +220,12 @@ final class Builds {
         .allMatch(source ->
             watch.finding(source) instanceof SourceMonitor.Found found
                 ? sources.containsKey(source) && found.askedMillis() >= sinceMillis
-                : watch.isUnreachable(source) && !mustAnswer(catalog, build, source, sources));
+                : isGivenUp(catalog, source) && !mustAnswer(catalog, build, source, sources));
+  }
+
+  /** Without a published reader, only the log can say how much a new view has to take in. */
+  private boolean isGivenUp(Catalog catalog, RelationId source) {
+    return hasPublishedReader(catalog, source) ? watch.isUnreachable(source) : watch.isDown(source);
   }
 
   /** A replacement cannot tell what it would lose of a source that does not say what it holds. */
@@ -236,7 +241,7 @@ final class Builds {
   private boolean hasDrained(Catalog catalog, RelationId view, CommittedEpoch epoch) {
     Course course = requireNonNull(started.get(view));
     for (RelationId source : sourcesOf(catalog, (Relation.View) catalog.get(view))) {
-      if (!hasPublishedReader(catalog, source) && !watch.isUnreachable(source)) {
+      if (!hasPublishedReader(catalog, source) && !watch.isDown(source)) {
         SourceMonitor.Found found = watch.found(source);
         if (found == null) {
           return false;
@@ -250,7 +255,7 @@ final class Builds {
       SourceProgress progress = epoch.sources().get(goal.getKey());
       boolean moving =
           !((Relation.Source) catalog.get(goal.getKey())).paused()
-              && !watch.isUnreachable(goal.getKey())
+              && !isGivenUp(catalog, goal.getKey())
               && state.whyStopped(goal.getKey()) == null;
       if (moving
           && progress != null

@@ -25,6 +25,9 @@ public final class SourceWatch implements AutoCloseable {
   /** How long a source may take to answer at first before it counts as unreachable. */
   private static final Duration FIRST_ANSWER = Duration.ofSeconds(3);
 
+  /** A busy machine or an election among the brokers makes a source unreachable for less long. */
+  private static final Duration OUTAGE = Duration.ofSeconds(15);
+
   /** A monitor's finding outlives the log by more than a reader takes to give up. */
   private static final long RECENT_MILLIS = 1000;
 
@@ -36,6 +39,7 @@ public final class SourceWatch implements AutoCloseable {
   /** Since when each of those has had one. */
   private final SortedMap<RelationId, Long> obstructedNanos = new TreeMap<>();
 
+  private final SortedMap<RelationId, Long> unreachableNanos = new TreeMap<>();
   private final SortedMap<RelationId, TrialRead> trials = new TreeMap<>();
 
   private List<NodeId> betterPlaced = List.of();
@@ -62,6 +66,7 @@ public final class SourceWatch implements AutoCloseable {
       if (!(catalog.find(source).orElse(null) instanceof Relation.Source current
           && current.options().equals(requireNonNull(watched.get(source)).options))) {
         requireNonNull(watched.remove(source)).monitor.close();
+        unreachableNanos.remove(source);
         endTrial(source);
       }
     }
@@ -73,6 +78,11 @@ public final class SourceWatch implements AutoCloseable {
                   source.options(), connectors.monitor(source), clock.nanos(), new LogEnds()));
       if (finding(source.id()) instanceof SourceMonitor.Found found) {
         requireNonNull(watched.get(source.id())).ends.add(found);
+      }
+      if (isUnreachable(source.id())) {
+        unreachableNanos.putIfAbsent(source.id(), clock.nanos());
+      } else {
+        unreachableNanos.remove(source.id());
       }
     }
   }
@@ -155,6 +165,12 @@ public final class SourceWatch implements AutoCloseable {
         || (entry != null
             && found(source) == null
             && clock.nanos() - entry.sinceNanos > FIRST_ANSWER.toNanos());
+  }
+
+  /** Returns whether the source has been unreachable, without a break, for too long to wait on. */
+  boolean isDown(RelationId source) {
+    return isUnreachable(source)
+        && clock.nanos() - unreachableNanos.getOrDefault(source, clock.nanos()) > OUTAGE.toNanos();
   }
 
   @Override
