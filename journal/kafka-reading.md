@@ -66,8 +66,12 @@ earlier value of its key was read. So a gap is dangerous only if both the last m
 the first read, lie further back than that. The source then stops.
 
 The better answer would heal the table: read the log again and delete the keys that it no longer has. That needs a mark on each stored row
-and a sweep in the dataflow, and is not built. The rule above can stop a source that has missed nothing. It has two allowances for very
-short retentions, which Kafka's own consumers cannot use safely either: a reader that was at the log's end within 2 s, and a first read's first minute.
+and a sweep in the dataflow, and is not built. The rule above can stop a source that has missed nothing.
+
+It first had two allowances for very short retentions: a reader that was at the log's end within 2 s, and a first read's first minute. Both could
+lose a delete in silence, and are gone. What made them seem needed was the first fetch of a partition, which is always safe: a delete that is gone by
+then has taken its key's values with it. The clock of a first read starts with that fetch. Two siblings turned up on the way. Raising the setting
+after a stop let a plain `RESUME` pass, and a partition that gave up its fetched batches still counted as having seen their deletes.
 
 ## Whose end offsets count
 

@@ -42,7 +42,7 @@ final class HistoryRows {
       if (relation instanceof Relation.Source source) {
         source
             .gaps()
-            .gaps()
+            .all()
             .forEach(gap -> rows.add(row(source.name(), gap.partition(), gap.from(), gap.to())));
       }
     }

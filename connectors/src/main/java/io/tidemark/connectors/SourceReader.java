@@ -1,5 +1,6 @@
 package io.tidemark.connectors;
 
+import io.tidemark.plan.NeededDeletes;
 import io.tidemark.types.Batch;
 import java.util.Optional;
 
@@ -37,10 +38,9 @@ public interface SourceReader extends AutoCloseable {
   default void expect(int partition, int mark) {}
 
   /**
-   * Says that deletes written from this wall time on may be unread. Reading fails where the log may
-   * have forgotten one of them. With {@link #UNLIMITED}, as at first, no delete is needed.
+   * Has reading fail where the log may have forgotten one of these deletes. At first it needs none.
    */
-  default void needsDeletesSince(long wallMillis) {}
+  default void needs(NeededDeletes deletes) {}
 
   /** Keeps the partition's position from passing an offset, until it is limited anew. */
   void limit(int partition, long endOffset);

@@ -6,18 +6,28 @@ import java.util.stream.Stream;
 /**
  * The events that an operator has chosen to let a source go on without.
  *
+ * @param gaps offsets that were not read at all
  * @param acceptedMillis the wall time of the latest such choice, or 0
+ * @param compacted offsets that were read after compaction may have removed deletes from them
  */
-public record SourceGaps(List<Gap> gaps, long acceptedMillis) {
-  public static final SourceGaps NONE = new SourceGaps(List.of(), 0);
+public record SourceGaps(List<Gap> gaps, long acceptedMillis, List<Gap> compacted) {
+  public static final SourceGaps NONE = new SourceGaps(List.of(), 0, List.of());
 
   /** The offsets of a partition from {@code from} up to but not including {@code to}. */
   public record Gap(int partition, long from, long to) {}
 
   public SourceGaps then(SourceGaps later) {
     return new SourceGaps(
-        Stream.concat(gaps.stream(), later.gaps.stream()).distinct().toList(),
-        later.acceptedMillis);
+        both(gaps, later.gaps), later.acceptedMillis, both(compacted, later.compacted));
+  }
+
+  /** Returns the gaps of both kinds. */
+  public List<Gap> all() {
+    return both(gaps, compacted);
+  }
+
+  private static List<Gap> both(List<Gap> some, List<Gap> others) {
+    return Stream.concat(some.stream(), others.stream()).distinct().toList();
   }
 
   /** Returns offsets, by partition, that lie past all gaps. */

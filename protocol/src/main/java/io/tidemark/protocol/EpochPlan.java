@@ -1,6 +1,7 @@
 package io.tidemark.protocol;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.NeededDeletes;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.List;
@@ -32,7 +33,6 @@ public record EpochPlan(
    * @param marks those of the starts; partitions past its end have none
    * @param reading false while the source is paused, has failed, or has no view
    * @param horizonMillis events with later record times wait for a later epoch
-   * @param deletesSinceMillis as {@code SourceReader.needsDeletesSince} defines it
    * @param replays the new views that read this source
    */
   public record Feed(
@@ -43,7 +43,7 @@ public record EpochPlan(
       int[] marks,
       boolean reading,
       long horizonMillis,
-      long deletesSinceMillis,
+      NeededDeletes deletes,
       List<Replay> replays) {
     /** The reader of a partition that rests on its way from one member to another. */
     public static final int NOBODY = -1;

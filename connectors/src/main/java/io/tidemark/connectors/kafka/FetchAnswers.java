@@ -27,7 +27,7 @@ final class FetchAnswers {
   }
 
   /** Where a partition stood when it was asked for. */
-  record Asked(PartitionBuffer partition, long offset, int leaderEpoch, long caughtUpMillis) {}
+  record Asked(PartitionBuffer partition, long offset, int leaderEpoch, long deletesKnownMillis) {}
 
   private final TopicLink link;
   private final Partitions partitions;
@@ -113,12 +113,13 @@ final class FetchAnswers {
     }
     try {
       FetchedBatches fetched = FetchedBatches.of(data, granted);
+      boolean first = tombstones.isFirst(asked);
       if (!tombstones.allow(leader, asked, fetched)) {
         return Next.GO_ON;
       }
       synchronized (partitions) {
         if (isCurrent(asked)) {
-          partition.append(fetched, data.lastStableOffset(), askedMillis);
+          partition.append(fetched, data.lastStableOffset(), askedMillis, first);
           granted -= fetched.heapBytes();
           partition.trouble = null;
           partition.batchBytes = batchBytes == null ? partition.batchBytes : batchBytes;

@@ -83,7 +83,7 @@ record FetchedBatches(
           || countFrom(batch, expected) < batch.nextOffset() - expected) {
         return true;
       }
-      expected = batch.nextOffset();
+      expected = Math.max(expected, batch.nextOffset());
     }
     return false;
   }

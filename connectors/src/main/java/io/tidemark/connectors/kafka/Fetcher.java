@@ -3,6 +3,7 @@ package io.tidemark.connectors.kafka;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.FetchAnswers.Asked;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
+import io.tidemark.plan.NeededDeletes;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -124,8 +125,8 @@ final class Fetcher {
     secondOpinionNanos = clock.nanos();
   }
 
-  void needsDeletesSince(long wallMillis) {
-    tombstones.neededSince(wallMillis);
+  void needs(NeededDeletes deletes) {
+    tombstones.needs(deletes);
   }
 
   /** Has a fetch go out at this instant, whatever the pace. Safe from any thread. */
@@ -285,7 +286,7 @@ final class Fetcher {
                   partition,
                   partition.fetchOffset(),
                   lastEpoch.orElse(SourceReader.NO_MARK),
-                  partition.caughtUpMillis()));
+                  partition.deletesKnownMillis()));
           wanted.put(
               new TopicPartition(link.topic(), partition.index),
               new FetchRequest.PartitionData(

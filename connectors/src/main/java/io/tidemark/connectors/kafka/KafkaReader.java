@@ -2,6 +2,7 @@ package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
+import io.tidemark.plan.NeededDeletes;
 import io.tidemark.runtime.Clock;
 import java.util.Map;
 import java.util.Optional;
@@ -59,8 +60,8 @@ final class KafkaReader implements SourceReader {
   }
 
   @Override
-  public void needsDeletesSince(long wallMillis) {
-    fetcher.needsDeletesSince(wallMillis);
+  public void needs(NeededDeletes deletes) {
+    fetcher.needs(deletes);
   }
 
   @Override

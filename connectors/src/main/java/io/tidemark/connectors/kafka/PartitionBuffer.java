@@ -76,7 +76,7 @@ final class PartitionBuffer {
   private long position;
   private long fetchOffset;
   private long stableEnd = NO_ANSWER;
-  private long caughtUpMillis;
+  private long deletesKnownMillis;
   private long lastMillis = Backlog.UNKNOWN;
   private int fetchedEpoch = SourceReader.NO_MARK;
   private int deliveredEpoch = SourceReader.NO_MARK;
@@ -118,9 +118,9 @@ final class PartitionBuffer {
     return stableEnd != NO_ANSWER;
   }
 
-  /** Returns the last wall time at which the log held nothing unfetched, or 0. */
-  long caughtUpMillis() {
-    return caughtUpMillis;
+  /** Returns a wall time before which no delete can matter that is still to be fetched, or 0. */
+  long deletesKnownMillis() {
+    return deletesKnownMillis;
   }
 
   long heldBytes() {
@@ -157,8 +157,8 @@ final class PartitionBuffer {
     return parked ? !isHeldBack(horizonMillis) : heldBytes <= chunkBytes || undecided;
   }
 
-  /** Takes batches whose bytes the budget has granted. */
-  void append(FetchedBatches fetched, long lastStableOffset, long askedMillis)
+  /** Takes batches whose bytes the budget has granted, and which may be the first ever read. */
+  void append(FetchedBatches fetched, long lastStableOffset, long askedMillis, boolean first)
       throws UnreadableLog {
     if (!fetched.all().isEmpty()) {
       if (fetched.all().getFirst().partitionLeaderEpoch() < leastNextEpoch) {
@@ -179,7 +179,7 @@ final class PartitionBuffer {
     }
     heldBytes += fetched.heapBytes();
     stableEnd = Math.max(stableEnd, lastStableOffset);
-    caughtUpMillis = isCaughtUp() ? askedMillis : caughtUpMillis;
+    deletesKnownMillis = first || isCaughtUp() ? askedMillis : deletesKnownMillis;
   }
 
   /** Returns the next slice to cut, or null if there was only a gap to pass. */
@@ -223,6 +223,7 @@ final class PartitionBuffer {
     resting = null;
     free(heldBytes);
     batches.clear();
+    deletesKnownMillis = fetchOffset == position ? deletesKnownMillis : 0;
     fetchOffset = position;
     fetchedEpoch = deliveredEpoch;
     undecided = false;

@@ -1,6 +1,7 @@
 package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.plan.NeededDeletes;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import org.apache.kafka.clients.ClientResponse;
@@ -16,9 +17,6 @@ import org.apache.kafka.common.requests.DescribeConfigsResponse;
  * that trails by more than that can miss one.
  */
 final class Tombstones {
-  /** A reader that was at the log's end this recently keeps up, however short the retention. */
-  private static final long KEEPING_UP_MILLIS = 2000;
-
   private static final long SETTING_LASTS_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** Assumed if the login may not describe the topic's settings. */
@@ -26,7 +24,7 @@ final class Tombstones {
 
   private final TopicLink link;
   private final Clock clock;
-  private volatile long neededSinceMillis = SourceReader.UNLIMITED;
+  private volatile NeededDeletes needed = NeededDeletes.NONE;
   private long retentionMillis;
   private boolean hidden;
   private long outdatedNanos;
@@ -38,9 +36,14 @@ final class Tombstones {
     outdatedNanos = clock.nanos();
   }
 
-  /** See {@link SourceReader#needsDeletesSince}. */
-  void neededSince(long wallMillis) {
-    neededSinceMillis = wallMillis;
+  /** See {@link SourceReader#needs}. */
+  void needs(NeededDeletes deletes) {
+    needed = deletes;
+  }
+
+  /** Returns whether nothing was read from the partition before this fetch. */
+  boolean isFirst(FetchAnswers.Asked asked) {
+    return needed.beginsAt(asked.partition().index, asked.offset());
   }
 
   /**
@@ -49,10 +52,12 @@ final class Tombstones {
    */
   boolean allow(Node leader, FetchAnswers.Asked asked, FetchedBatches fetched)
       throws UnreadableLog {
+    NeededDeletes deletes = needed;
     long trailingMillis =
-        clock.wallMillis()
-            - Math.max(neededSinceMillis, asked.caughtUpMillis() + KEEPING_UP_MILLIS);
-    if (trailingMillis < 0 || !fetched.hasGapFrom(asked.offset())) {
+        clock.wallMillis() - Math.max(deletes.sinceMillis(), asked.deletesKnownMillis());
+    if (deletes.sinceMillis() == NeededDeletes.NONE.sinceMillis()
+        || isFirst(asked)
+        || !fetched.hasGapFrom(deletes.firstNeeded(asked.partition().index, asked.offset()))) {
       return true;
     }
     if (clock.nanos() - outdatedNanos >= 0) {
@@ -63,9 +68,10 @@ final class Tombstones {
       return true;
     }
     throw new UnreadableLog(
-        "compaction has removed records after offset %d, and may have removed deletes: reading trails by more than %s"
+        "compaction has removed records after offset %d, and %s: reading trails by more than %s"
             .formatted(
                 asked.offset(),
+                NeededDeletes.MAY_BE_GONE,
                 hidden
                     ? "a minute, and the login lacks the right DESCRIBE_CONFIGS to see delete.retention.ms"
                     : "the topic's delete.retention.ms of " + retentionMillis));

@@ -182,7 +182,7 @@ final class BuildStarts {
     Found log = logs.apply(source);
     boolean unread = Arrays.equals(progress.offsets(), progress.origins());
     SourceGaps known = ((Relation.Source) catalog.get(source)).gaps();
-    if (!known.gaps().isEmpty() && !acceptsLoss(view)) {
+    if (!known.all().isEmpty() && !acceptsLoss(view)) {
       lack(view, "source %s has gone on without part of its history".formatted(name(source)));
     }
     long[] needed =
@@ -193,7 +193,7 @@ final class BuildStarts {
     long[] start = withinLog(view, source, needed);
     List<SourceGaps.Gap> lost = Offsets.gaps(needed, start);
     if (!lost.isEmpty()) {
-      gaps.put(source, new SourceGaps(lost, known.acceptedMillis()));
+      gaps.put(source, new SourceGaps(lost, known.acceptedMillis(), List.of()));
     }
     return start;
   }

@@ -10,6 +10,7 @@ import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.LogRecord;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.NeededDeletes;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
 import io.tidemark.protocol.Assignment;
@@ -35,12 +36,6 @@ import java.util.stream.Stream;
 final class EpochPlanner {
   /** How long a source whose backlog is unknown holds back those that it meets in a view. */
   private static final Duration UNKNOWN_BACKLOG_WAIT = Duration.ofSeconds(3);
-
-  /** What the first read of a compacted topic may take beyond the time for which deletes stay. */
-  private static final long FIRST_READ_MILLIS = 60_000;
-
-  /** A source that was complete this soon before its reading began had no backlog. */
-  private static final long LEVEL_MILLIS = 2000;
 
   private final Clock clock;
   private final ClusterState state;
@@ -174,21 +169,23 @@ final class EpochPlanner {
         marks,
         reading,
         horizonMillis,
-        deletesSinceMillis((Relation.Source) catalog.get(source), progress),
+        neededDeletes((Relation.Source) catalog.get(source), progress, starts),
         replays);
   }
 
   /** A delete matters only if the tables have its key, so none does from before the first read. */
-  static long deletesSinceMillis(Relation.Source source, SourceProgress progress) {
+  static NeededDeletes neededDeletes(
+      Relation.Source source, SourceProgress progress, long[] starts) {
     if (!Upserts.feed(source)) {
-      return SourceReader.UNLIMITED;
+      return NeededDeletes.NONE;
     }
-    boolean firstRead =
-        progress.completeMillis() < progress.beganMillis() - LEVEL_MILLIS
-            || progress.completeMillis() < source.gaps().acceptedMillis();
-    return firstRead
-        ? progress.beganMillis() + FIRST_READ_MILLIS
-        : Math.max(progress.completeMillis(), progress.beganMillis());
+    long[] firstOffsets = new long[starts.length];
+    Arrays.setAll(
+        firstOffsets, p -> progress.offsets()[p] == progress.origins()[p] ? starts[p] : -1);
+    return new NeededDeletes(
+        Math.max(progress.completeMillis(), progress.beganMillis()),
+        firstOffsets,
+        source.gaps().compacted());
   }
 
   private boolean isReadable(Catalog catalog, RelationId source) {

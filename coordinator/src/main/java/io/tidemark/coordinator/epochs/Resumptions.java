@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.LogRecord;
+import io.tidemark.plan.NeededDeletes;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.Upserts;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.SourceProgress;
@@ -68,6 +70,12 @@ public final class Resumptions {
       return request;
     }
     SourceProgress progress = state.history().latest().sources().get(source.id());
+    if (!resume.skipsGaps() && missesDeletes(state.whyStopped(source.id()))) {
+      // A longer retention would let the trial pass, but brings no delete back.
+      return refusal(
+          request,
+          "source %s cannot go on: %s".formatted(source.name(), state.whyStopped(source.id())));
+    }
     if (progress == null
         || !(resume.skipsGaps()
             || Builds.hasPublishedReader(state.history().newestCatalog(), source.id()))) {
@@ -98,8 +106,7 @@ public final class Resumptions {
     long[] offsets = source.gaps().past(progress.offsets());
     List<Integer> gone = Offsets.behind(offsets, found.starts());
     if (resume.skipsGaps()) {
-      List<SourceGaps.Gap> gaps = Offsets.gaps(offsets, found.starts());
-      return new LogRecord.SkipGaps(request, source.id(), new SourceGaps(gaps, clock.wallMillis()));
+      return skipGaps(request, source, progress, found);
     }
     if (!gone.isEmpty()) {
       return refusal(
@@ -108,6 +115,37 @@ public final class Resumptions {
               .formatted(source.name(), gone));
     }
     return state.whyStopped(source.id()) == null ? request : tryReading(request, source, progress);
+  }
+
+  /**
+   * Kafka does not say which records compaction has removed, so that gap covers all unread ones.
+   */
+  private @Nullable LogRecord skipGaps(
+      LogRecord.Submitted request,
+      Relation.Source source,
+      SourceProgress progress,
+      SourceMonitor.Found found) {
+    boolean compacted = missesDeletes(state.whyStopped(source.id()));
+    if (!compacted && Upserts.feed(source) && found.cleanup().compacts()) {
+      TrialRead trial = watch.trial(source, progress);
+      if (!trial.isOver()) {
+        return null;
+      }
+      compacted = missesDeletes(trial.failure().orElse(null));
+    }
+    long[] offsets = source.gaps().past(progress.offsets());
+    SourceGaps gaps =
+        new SourceGaps(
+            Offsets.gaps(offsets, found.starts()),
+            clock.wallMillis(),
+            compacted
+                ? Offsets.gaps(Offsets.later(offsets, found.starts()), found.ends())
+                : List.of());
+    return new LogRecord.SkipGaps(request, source.id(), gaps);
+  }
+
+  private static boolean missesDeletes(@Nullable String failure) {
+    return failure != null && failure.contains(NeededDeletes.MAY_BE_GONE);
   }
 
   private @Nullable LogRecord tryReading(

@@ -15,8 +15,8 @@ final class TrialRead implements SourceReader.Sink, AutoCloseable {
 
   TrialRead(Connectors connectors, Relation.Source source, SourceProgress progress) {
     reader = connectors.reader(source, new BitSet());
-    reader.needsDeletesSince(EpochPlanner.deletesSinceMillis(source, progress));
     long[] starts = source.gaps().past(progress.offsets());
+    reader.needs(EpochPlanner.neededDeletes(source, progress, starts));
     int[] marks = Arrays.equals(starts, progress.offsets()) ? progress.marks() : new int[0];
     for (int partition = 0; partition < starts.length; partition++) {
       reader.seek(progress.identity(), partition, starts[partition]);

@@ -58,12 +58,16 @@ final class KafkaCluster implements AutoCloseable {
 
   /** Returns the sorted rows with commas between them, or the error's code. Overload is retried. */
   String query(String query) {
+    return query(sql, query);
+  }
+
+  static String query(Connection sql, String query) {
     try {
       return String.join(",", Rows.of(sql, query));
     } catch (SQLException e) {
       if (e.getSQLState().equals("53000")) {
         LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
-        return query(query);
+        return query(sql, query);
       }
       return "error " + e.getSQLState();
     }

@@ -10,16 +10,22 @@ import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
 import io.tidemark.testkit.TcpProxy;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -93,8 +99,47 @@ class KafkaLogTest {
 
     assertThatThrownBy(() -> site.run("ALTER SOURCE paused RESUME"))
         .hasMessageContainingAll("cannot go on", "delete.retention.ms");
+    keepDeletes("paused");
+    assertThatThrownBy(() -> site.run("ALTER SOURCE paused RESUME"))
+        .hasMessageContainingAll("cannot go on", "delete.retention.ms");
     site.run("ALTER SOURCE paused RESUME WITH (history = 'available')");
     site.await("SELECT k FROM paused_rows", "a,b,filler");
+    assertThat(gapsOf("paused")).isEqualTo("0|2|" + endOf("paused"));
+  }
+
+  @Test
+  void aDeleteThatIsCompactedAwayAfterABackupStopsTheRestoredSource() throws Exception {
+    readTwoKeys("restored", 100);
+    Path backup = dir.resolve("backup");
+    Commands.run(
+            Commands.tidemark("backup", "--gateway=" + site.cluster.sqlPort(0), "--dir=" + backup))
+        .checkedOutput();
+    put("restored", "a", null);
+    compactUntilGone("restored", "a");
+    try (LocalCluster restored =
+            LocalCluster.start(
+                dir.resolve("restored"),
+                LocalCluster.Options.SMALL.withNodes(1),
+                Map.of(),
+                "--restore=" + backup);
+        Connection sql = restored.connect(0)) {
+      String state =
+          "SELECT state FROM tidemark.sources WHERE name = 'restored' AND error LIKE '%delete.retention.ms%'";
+      await(() -> KafkaCluster.query(sql, state), "stopped");
+    }
+  }
+
+  @Test
+  void aPausedSourceGoesOnPastCompactionInOneStatement() throws Exception {
+    readTwoKeys("waived", 0);
+    site.run("ALTER SOURCE waived PAUSE");
+    await(() -> site.source("state", "waived"), "paused");
+    Thread.sleep(1000);
+    put("waived", "a", null);
+    compactUntilGone("waived", "a");
+    site.run("ALTER SOURCE waived RESUME WITH (history = 'available')");
+    site.await("SELECT k FROM waived_rows", "a,b,filler");
+    assertThat(gapsOf("waived")).isEqualTo("0|2|" + endOf("waived"));
   }
 
   @Test
@@ -139,7 +184,16 @@ class KafkaLogTest {
     assertThat(site.query("SELECT k FROM first_rows")).isEqualTo("b,filler");
 
     put("first", "b", null);
-    compactUntilGone("first", "b");
+    site.await("SELECT k FROM first_rows", "filler");
+    // Each record is read before the next one lets compaction remove it.
+    AtomicInteger filler = new AtomicInteger();
+    await(
+        () -> {
+          put("first", "filler", filler.incrementAndGet());
+          site.await("SELECT n FROM first_rows", filler.toString());
+          return keys("first").contains("b");
+        },
+        false);
     put("first", "c", 3);
     site.await("SELECT k FROM first_rows", "c,filler");
     assertThat(site.source("state", "first")).isEqualTo("running");
@@ -274,6 +328,28 @@ class KafkaLogTest {
                     "segment.ms", "1",
                     "min.cleanable.dirty.ratio", "0",
                     "delete.retention.ms", String.valueOf(deleteRetentionMillis))));
+  }
+
+  private static void keepDeletes(String topic) throws Exception {
+    var change = new AlterConfigOp(new ConfigEntry("delete.retention.ms", "3600000"), OpType.SET);
+    site.admin
+        .incrementalAlterConfigs(
+            Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
+        .all()
+        .get();
+  }
+
+  private static String gapsOf(String source) {
+    return site.query(
+        "SELECT partition_id, from_offset, to_offset FROM tidemark.source_gaps WHERE source = '%s'"
+            .formatted(source));
+  }
+
+  private static long endOf(String topic) {
+    TopicPartition partition = new TopicPartition(topic, 0);
+    try (var consumer = consumer()) {
+      return consumer.endOffsets(List.of(partition)).get(partition);
+    }
   }
 
   private static void create(NewTopic topic) throws Exception {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.plan.NeededDeletes;
 import io.tidemark.plan.Relation;
 import java.util.BitSet;
 import java.util.SortedMap;
@@ -23,7 +24,7 @@ final class Cursor implements AutoCloseable {
   private final SortedMap<Integer, Integer> marks = new TreeMap<>();
   private String identity = "";
   private BitSet columns = new BitSet();
-  private long deletesSinceMillis = SourceReader.UNLIMITED;
+  private NeededDeletes deletes = NeededDeletes.NONE;
   private @Nullable SourceReader reader;
   private boolean announces;
 
@@ -97,9 +98,9 @@ final class Cursor implements AutoCloseable {
     return new TreeMap<>(marks);
   }
 
-  /** See {@link SourceReader#needsDeletesSince}. */
-  synchronized void needsDeletesSince(long wallMillis) {
-    deletesSinceMillis = wallMillis;
+  /** See {@link SourceReader#needs}. */
+  synchronized void needs(NeededDeletes needed) {
+    deletes = needed;
   }
 
   int poll(int maxEvents, long horizonMillis, SourceReader.Sink sink) {
@@ -109,7 +110,7 @@ final class Cursor implements AutoCloseable {
         return 0;
       }
       open = reader();
-      open.needsDeletesSince(deletesSinceMillis);
+      open.needs(deletes);
     }
     return open.poll(maxEvents, horizonMillis, sink);
   }

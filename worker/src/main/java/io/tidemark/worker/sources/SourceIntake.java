@@ -93,7 +93,7 @@ final class SourceIntake implements AutoCloseable {
     live.connectAs(source);
     replays.values().forEach(replay -> replay.connectAs(source));
     live.assign(feed.identity(), columns, partitions, feed.starts(), feed.marks(), rewinds);
-    live.needsDeletesSince(feed.deletesSinceMillis());
+    live.needs(feed.deletes());
     if (!reading) {
       live.close();
     }
