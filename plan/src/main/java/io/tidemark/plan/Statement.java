@@ -120,8 +120,19 @@ public sealed interface Statement {
     RelationId table();
   }
 
-  /** Inserts the rows of a plan that yields all of the table's columns, cast to their types. */
-  record Insert(RelationId table, Rel rows) implements Write {}
+  /**
+   * Inserts the rows of a plan that yields all of the table's columns, cast to their types, and
+   * then the further values that {@code onConflict} needs.
+   */
+  record Insert(RelationId table, Rel rows, @Nullable OnConflict onConflict) implements Write {}
+
+  /** Removes all rows that some tables have when it commits. */
+  record Truncate(List<RelationId> tables) implements Write {
+    @Override
+    public RelationId table() {
+      return tables.getFirst();
+    }
+  }
 
   /** Replaces each matching row with {@code newRow}, one expression for each column. */
   record Update(RelationId table, Expr condition, List<Expr> newRow) implements Write {}

@@ -67,6 +67,28 @@ class PostgresAgreesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void onRandomUpsertsAndTruncates(long seed) throws SQLException {
+    RandomSql sql = new RandomSql(seed);
+    try (Connection connection = server.connect()) {
+      postgres = connection.createStatement();
+      postgres.execute(
+          "DROP TABLE IF EXISTS keyed, bag CASCADE;"
+              + RandomSql.SCHEMA.replace("MATERIALIZED", ""));
+      for (int round = 0; round < 3 * ROUNDS; round++) {
+        String single = sql.upsertOrWrite();
+        Object outcome = outcome(() -> client.write(single));
+        assertThat(single.startsWith("TRUNCATE") && outcome instanceof Long ? 0L : outcome)
+            .as(single)
+            .isEqualTo(expectedOutcome(single));
+        compareTransaction(Stream.generate(sql::upsertOrWrite).limit(round % 7).toList());
+        compareQuery("SELECT * FROM keyed ORDER BY a, b");
+        compareQuery("SELECT * FROM by_a ORDER BY a");
+      }
+    }
+  }
+
   private void compareTransaction(List<String> writes) throws SQLException {
     Transaction transaction = Transaction.begin(_ -> {});
     postgres.execute("BEGIN");

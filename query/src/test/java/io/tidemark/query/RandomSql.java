@@ -40,6 +40,29 @@ final class RandomSql {
     };
   }
 
+  /** Returns a write that is often an INSERT with ON CONFLICT, and now and then a TRUNCATE. */
+  String upsertOrWrite() {
+    if (random.nextInt(3) == 0) {
+      return random.nextInt(8) == 0 ? "TRUNCATE " + pick("keyed", "bag", "keyed, bag") : write();
+    }
+    Supplier<String> row =
+        () -> "(%d, %d, %s, %s)".formatted(random.nextInt(4), random.nextInt(4), number(), text());
+    String update =
+        "(b, a) DO UPDATE SET "
+            + pick(
+                "c = x.c + excluded.c",
+                "(a, c, t) = (excluded.a, excluded.c, excluded.t)",
+                "t = left(x.t || excluded.t, 3), c = DEFAULT");
+    return "INSERT INTO keyed AS x VALUES %s ON CONFLICT %s"
+        .formatted(
+            list(row),
+            pick(
+                "DO NOTHING",
+                update,
+                update,
+                update + " WHERE " + pick("excluded.c > x.c", condition("x"))));
+  }
+
   /** Returns a query with a total order. */
   String query() {
     return rows(3) + " ORDER BY 1, 2 DESC, 3 NULLS FIRST, 4";

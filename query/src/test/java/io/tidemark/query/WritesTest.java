@@ -68,6 +68,45 @@ class WritesTest {
   }
 
   @Test
+  void upsertsOfConcurrentBatchesAreAllKept() {
+    String add = "INSERT INTO stock VALUES ($1, 1) ON CONFLICT (id) DO UPDATE SET n = stock.n + $2";
+    Transaction other = Transaction.begin(_ -> {});
+    for (String id : List.of("1", "3", "3")) {
+      assertThat(client.write(transaction, add, id, "5")).isOne();
+      assertThat(client.write(other, add, id, "100")).isOne();
+    }
+    byte[] lone = client.request(add, "3", "1000");
+    database.commit(transaction.request());
+    database.commit(other.request());
+    assertThat(database.commit(lone)).isOne();
+    assertThat(stock()).containsExactly("1|115", "2|0", "3|1206");
+    assertThat(client.query("SELECT n FROM total")).containsExactly("1321");
+  }
+
+  @Test
+  void onlyOneOfTwoClaimsOfAKeyIsToldThatItInserted() {
+    String claim = "INSERT INTO stock VALUES (3, $1) ON CONFLICT DO NOTHING";
+    assertThat(client.write(transaction, claim, "1")).isOne();
+    byte[] late = client.request(claim, "2");
+    assertThat(client.write(claim, "3")).isOne();
+    assertThat(database.commit(late)).isZero();
+    assertThat(failureOf(() -> database.commit(transaction.request())))
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(stock()).containsExactly("1|10", "2|0", "3|3");
+  }
+
+  @Test
+  void aTruncateAndALoadReplaceWhatTheTableHasAtTheCommit() {
+    client.write(transaction, "TRUNCATE stock");
+    client.write(transaction, "INSERT INTO stock VALUES (1, 7), (4, 8)");
+    client.write("INSERT INTO stock VALUES (3, 1), (4, 1)");
+    assertThat(stock()).hasSize(4);
+    database.commit(transaction.request());
+    assertThat(stock()).containsExactly("1|7", "4|8");
+    assertThat(client.query("SELECT n FROM total")).containsExactly("15");
+  }
+
+  @Test
   void keysMaySwapWithinAStatement() {
     client.write("UPDATE stock SET id = 3 - id");
     assertThat(stock()).containsExactly("1|0", "2|10");

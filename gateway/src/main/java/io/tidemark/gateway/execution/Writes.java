@@ -131,8 +131,9 @@ final class Writes {
           case Statement.Insert _ -> "INSERT 0 ";
           case Statement.Update _ -> "UPDATE ";
           case Statement.Delete _ -> "DELETE ";
+          case Statement.Truncate _ -> "TRUNCATE TABLE";
         };
-    return Execution.done(verb + count);
+    return Execution.done(write instanceof Statement.Truncate ? verb : verb + count);
   }
 
   /** Starts work on another thread. Cancelling the result cancels the work's own future. */

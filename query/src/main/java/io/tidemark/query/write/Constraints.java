@@ -115,7 +115,7 @@ final class Constraints {
         codec.encodeBatch(new Batch(others.columns(), others.size())));
   }
 
-  private static SqlException conflict() {
+  static SqlException conflict() {
     return new SqlException(
         SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
   }
@@ -134,7 +134,7 @@ final class Constraints {
                     keyCodec.types(), key.stream().map(rows::column).toArray(Vector[]::new), row)));
   }
 
-  private BytesVector get(ShardReader stored, BytesVector keys) {
+  BytesVector get(ShardReader stored, BytesVector keys) {
     BytesVector values = new BytesVector();
     stored.get(layout.table(), keys, values);
     return values;

@@ -6,24 +6,27 @@ import io.tidemark.plan.Relation;
 import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.QueryMemory;
+import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.planning.Candidates;
 import io.tidemark.query.planning.PlannedQuery;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Finds the new rows whose primary keys a table has at a transaction's epoch. */
+/** Finds the rows that a table has, at a transaction's epoch, under the keys of some new rows. */
 final class EpochKeys {
   private final PreparedQuery taken;
+  private final int width;
 
   EpochKeys(Relation.Table table) {
     Relation.Virtual newRows =
         new Relation.Virtual(new RelationId(table.id().value() + 1), "new rows", table.columns());
     Rel plan =
         new Rel.Join(
-            Rel.JoinKind.SEMI,
+            Rel.JoinKind.INNER,
             new Rel.Scan(newRows.id(), table.types()),
             Candidates.all(table),
             table.primaryKey(),
@@ -31,7 +34,10 @@ final class EpochKeys {
             false,
             null);
     Catalog catalog = new Catalog(0, newRows.id().value() + 1, List.of(table, newRows));
-    taken = new PlannedQuery(plan, catalog, QueryMemory.OF_PROCESS);
+    Rel stored =
+        new Rel.Project(plan, Expressions.references(table.columns().size(), table.types()));
+    width = table.columns().size();
+    taken = new PlannedQuery(stored, catalog, QueryMemory.OF_PROCESS);
   }
 
   CompletableFuture<?> findTaken(
@@ -43,7 +49,9 @@ final class EpochKeys {
             at.epoch(),
             at.timeMicros(),
             at.errors(),
-            _ -> CompletableFuture.completedFuture(rows));
+            _ ->
+                CompletableFuture.completedFuture(
+                    new Batch(Arrays.copyOf(rows.columns(), width), rows.size())));
     return run.drain(taken, context, sink);
   }
 }

@@ -22,9 +22,13 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowCodec;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,7 +54,13 @@ final class PendingTable {
 
   private @Nullable EpochKeys epochKeys;
 
-  PendingTable(Relation.Table table, WriteBudget budget) {
+  /** Statements with ON CONFLICT that came before all else, and that the shard will run. */
+  private final List<Proposals> deferred = new ArrayList<>();
+
+  private TableWrites.Mode mode;
+
+  PendingTable(Relation.Table table, WriteBudget budget, TableWrites.Mode mode) {
+    this.mode = mode;
     this.table = table;
     this.budget = budget;
     this.constraints = new Constraints(table);
@@ -76,6 +86,9 @@ final class PendingTable {
         new TableChange(table, new RowLog(table, new WriteBudget()), new RowLog(table, budget));
     edit.applyTo(own, ofOwn);
     TableChange ofEpoch = new TableChange(table, budget);
+    if (mode == TableWrites.Mode.TRUNCATING) {
+      return CompletableFuture.completedFuture(record(ofOwn, ofEpoch));
+    }
     // The condition must not see rows that are gone, because it might fail on them.
     Rel plan = removedRows.isEmpty() ? edit.matching() : edit.candidates();
     return run.drain(
@@ -83,6 +96,84 @@ final class PendingTable {
             context,
             rows -> edit.apply(withoutRemoved(rows), ofEpoch))
         .thenApply(_ -> record(ofOwn, ofEpoch));
+  }
+
+  /**
+   * Leaves a statement with ON CONFLICT to the shard, if its row count does not depend on what is
+   * stored and no other kind of write has come before it. Such statements never conflict.
+   */
+  boolean tryToDefer(Proposals statement) {
+    if (mode != TableWrites.Mode.ONE_STATEMENT) {
+      if (!statement.action().alwaysWrites() || mode != TableWrites.Mode.PLAIN || hasRows()) {
+        return false;
+      }
+      statement.requireDistinctKeys(table);
+    }
+    if (!deferred.isEmpty() && deferred.getLast().action().equals(statement.action())) {
+      deferred.getLast().rows().addAll(statement.rows());
+    } else {
+      deferred.add(statement);
+    }
+    return true;
+  }
+
+  /** Makes all earlier writes visible to a statement that is about to run at the epoch. */
+  CompletableFuture<?> catchUp(QueryContext context, StatementRun run) {
+    if (deferred.isEmpty()) {
+      return checkKeys(context, run);
+    }
+    List<Proposals> earlier = List.copyOf(deferred);
+    deferred.clear();
+    return merge(earlier, false, context, run).thenCompose(_ -> checkKeys(context, run));
+  }
+
+  /** Runs statements with ON CONFLICT at the epoch, and completes with their row count. */
+  CompletableFuture<Long> merge(
+      List<Proposals> statements, boolean oneStatement, QueryContext context, StatementRun run) {
+    HeapShard seen = new HeapShard();
+    Consumer<Batch> see =
+        rows -> {
+          int before = seen.rowCount();
+          writer.write(withoutRemoved(rows), seen);
+          budget.index(seen.rowCount() - before);
+        };
+    CompletableFuture<?> read = CompletableFuture.completedFuture(seen);
+    for (Proposals statement : statements) {
+      for (Supplier<Batch> rows : statement.rows().deferred()) {
+        read = read.thenCompose(_ -> findTaken(rows.get(), context, run, see));
+      }
+    }
+    return read.thenApply(_ -> {
+      Merge merge = new Merge(table, keys -> visibleValues(keys, seen), new WriteBudget());
+      statements.forEach(statement -> merge.apply(statement, oneStatement));
+      budget.index(-seen.rowCount());
+      statements.forEach(statement -> statement.rows().discard());
+      // A row that was written must conflict with others' changes, even if it is as it was.
+      TableChange change = merge.change(true);
+      change.removed().batches().forEach(this::remove);
+      change.added().batches().forEach(unchecked::add);
+      mode = mode == TableWrites.Mode.PLAIN ? TableWrites.Mode.MERGED : mode;
+      return merge.rowCount();
+    });
+  }
+
+  private BytesVector visibleValues(BytesVector keys, HeapShard ofEpoch) {
+    BytesVector ownValues = constraints.get(own, keys);
+    BytesVector others = constraints.get(ofEpoch, keys);
+    BytesVector values = new BytesVector();
+    for (int row = 0; row < keys.size; row++) {
+      values.addFrom(ownValues.isNull(row) ? others : ownValues, row);
+    }
+    return values;
+  }
+
+  /** Removes rows that are the transaction's own or the epoch's. */
+  private void remove(Batch rows) {
+    BytesVector ownValues = constraints.get(own, constraints.keysOf(rows));
+    Batch ofEpoch = picked(rows, ownValues::isNull);
+    removeOwn(picked(rows, row -> !ownValues.isNull(row)));
+    hide(ofEpoch);
+    removed.add(ofEpoch);
   }
 
   /** Checks the keys of the rows added so far, and makes them visible to later statements. */
@@ -97,7 +188,11 @@ final class PendingTable {
   }
 
   boolean isEmpty() {
-    return removed.rowCount() == 0 && unchecked.rowCount() == 0 && own.rowCount() == 0;
+    return !hasRows() && deferred.isEmpty() && mode != TableWrites.Mode.TRUNCATING;
+  }
+
+  private boolean hasRows() {
+    return removed.rowCount() > 0 || unchecked.rowCount() > 0 || own.rowCount() > 0;
   }
 
   void writeTo(WireWriter out, RelationId target) {
@@ -105,7 +200,8 @@ final class PendingTable {
     QueryContext noValues = new Bindings(new Vector[0], 0, 0).contextOn(new OneShard(own));
     LocalQuery.run(table, Candidates.all(table), noValues, own, added::add);
     added.addAll(unchecked);
-    new TableChange(table.renumbered(_ -> target), removed, added).writeTo(out);
+    new TableWrites(mode, deferred, new TableChange(table.renumbered(_ -> target), removed, added))
+        .writeTo(out);
   }
 
   private long record(TableChange ofOwn, TableChange ofEpoch) {
@@ -137,10 +233,11 @@ final class PendingTable {
   /** Equal rows always match the same statements, so all copies of a removed row are gone. */
   private Batch withoutRemoved(Batch rows) {
     BytesVector encoded = encode(rows);
-    int[] kept =
-        IntStream.range(0, rows.size())
-            .filter(row -> !removedRows.contains(ByteBuffer.wrap(encoded.bytes(row))))
-            .toArray();
+    return picked(rows, row -> !removedRows.contains(ByteBuffer.wrap(encoded.bytes(row))));
+  }
+
+  private Batch picked(Batch rows, IntPredicate wanted) {
+    int[] kept = IntStream.range(0, rows.size()).filter(wanted).toArray();
     RowBuffer visible = new RowBuffer(Shape.whole(table.types()));
     visible.gather(rows, kept, kept.length);
     return visible.batch();
@@ -150,13 +247,18 @@ final class PendingTable {
     constraints.checkUnique(Stream.empty(), Stream.of(rows), own);
     budget.index(rows.size());
     writer.write(rows, own);
-    if (table.primaryKey().isEmpty()) {
+    return findTaken(rows, context, run, this::requireFreed);
+  }
+
+  private CompletableFuture<?> findTaken(
+      Batch rows, QueryContext context, StatementRun run, Consumer<Batch> sink) {
+    if (table.primaryKey().isEmpty() || mode == TableWrites.Mode.TRUNCATING) {
       return CompletableFuture.completedFuture(rows);
     }
     if (epochKeys == null) {
       epochKeys = new EpochKeys(table);
     }
-    return epochKeys.findTaken(rows, context, run, this::requireFreed);
+    return epochKeys.findTaken(rows, context, run, sink);
   }
 
   private void requireFreed(Batch rows) {

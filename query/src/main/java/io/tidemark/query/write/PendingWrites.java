@@ -3,6 +3,7 @@ package io.tidemark.query.write;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
+import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.Transaction;
@@ -13,6 +14,7 @@ import io.tidemark.query.wire.WireWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -21,6 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** A transaction's changes, table by table. */
 public final class PendingWrites implements Transaction {
@@ -41,11 +44,16 @@ public final class PendingWrites implements Transaction {
     return StatementRun.start(
         executor,
         run -> {
+          PendingWrites writes = new PendingWrites(memory);
           if (write instanceof Statement.Insert insert) {
-            PendingWrites writes = new PendingWrites(memory);
+            writes.begin(insert.table(), catalog, TableWrites.Mode.ONE_STATEMENT);
             return writes
                 .insertQuery(insert, catalog, context, run)
                 .thenApply(_ -> writes.request());
+          }
+          if (write instanceof Statement.Truncate truncate) {
+            writes.truncate(truncate, catalog);
+            return CompletableFuture.completedFuture(writes.request());
           }
           return CompletableFuture.completedFuture(ShardWrites.statementRequest(write, context));
         });
@@ -57,15 +65,44 @@ public final class PendingWrites implements Transaction {
     return StatementRun.start(
         executor,
         run -> {
+          if (write instanceof Statement.Truncate truncate) {
+            truncate(truncate, catalog);
+            return CompletableFuture.completedFuture(0L);
+          }
+          if (write instanceof Statement.Insert insert && insert.onConflict() != null) {
+            return insertQuery(insert, catalog, context, run);
+          }
           PendingTable table = pending(TableChange.tableIn(catalog, write.table()));
-          return table
-              .checkKeys(context, run)
-              .thenCompose(_ ->
+          return atEpoch(
+              table,
+              context,
+              run,
+              () ->
                   write instanceof Statement.Insert insert
                       ? insertQuery(insert, catalog, context, run)
-                      : table.edit(write, catalog, context, run))
-              .thenCompose(count -> table.checkKeys(context, run).thenApply(_ -> count));
+                      : table.edit(write, catalog, context, run));
         });
+  }
+
+  /** Runs a statement over the table's earlier writes, and checks the keys that it adds. */
+  private static CompletableFuture<Long> atEpoch(
+      PendingTable table,
+      QueryContext context,
+      StatementRun run,
+      Supplier<CompletableFuture<Long>> statement) {
+    return table
+        .catchUp(context, run)
+        .thenCompose(_ -> statement.get())
+        .thenCompose(count -> table.checkKeys(context, run).thenApply(_ -> count));
+  }
+
+  private void truncate(Statement.Truncate truncate, Catalog catalog) {
+    truncate.tables().forEach(id -> begin(id, catalog, TableWrites.Mode.TRUNCATING));
+  }
+
+  /** Forgets a table's earlier writes. */
+  private void begin(RelationId id, Catalog catalog, TableWrites.Mode mode) {
+    tables.put(id, new PendingTable(TableChange.tableIn(catalog, id), budget, mode));
   }
 
   @Override
@@ -102,10 +139,24 @@ public final class PendingWrites implements Transaction {
                 .formatted(catalog.get(read).name()));
       }
     }
-    PendingTable table = pending(TableChange.tableIn(catalog, insert.table()));
+    Relation.Table target = TableChange.tableIn(catalog, insert.table());
+    PendingTable table = pending(target);
+    PreparedQuery query = new PlannedQuery(insert.rows(), catalog, QueryMemory.OF_PROCESS);
+    if (insert.onConflict() != null) {
+      Proposals proposals = new Proposals(insert.onConflict(), budget);
+      return run.drain(query, context, rows -> proposals.add(target, rows))
+          .thenCompose(_ ->
+              table.tryToDefer(proposals)
+                  ? CompletableFuture.completedFuture(proposals.rows().rowCount())
+                  : atEpoch(
+                      table,
+                      context,
+                      run,
+                      () -> table.merge(List.of(proposals), true, context, run)));
+    }
     AtomicLong count = new AtomicLong();
     return run.drain(
-            new PlannedQuery(insert.rows(), catalog, QueryMemory.OF_PROCESS),
+            query,
             context,
             rows -> {
               table.insert(rows);
@@ -115,6 +166,7 @@ public final class PendingWrites implements Transaction {
   }
 
   private PendingTable pending(Relation.Table table) {
-    return tables.computeIfAbsent(table.id(), _ -> new PendingTable(table, budget));
+    return tables.computeIfAbsent(
+        table.id(), _ -> new PendingTable(table, budget, TableWrites.Mode.PLAIN));
   }
 }

@@ -114,7 +114,8 @@ final class RowEdit {
       case Statement.Update update ->
           Stream.concat(Stream.of(update.condition()), update.newRow().stream()).toList();
       case Statement.Delete delete -> List.of(delete.condition());
-      case Statement.Insert _ -> throw new InvariantViolation("an INSERT edits no rows");
+      case Statement.Insert _, Statement.Truncate _ ->
+          throw new InvariantViolation("only UPDATE and DELETE edit rows");
     };
   }
 }

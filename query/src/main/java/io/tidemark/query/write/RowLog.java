@@ -4,6 +4,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.types.Batch;
+import io.tidemark.types.SqlType;
 import io.tidemark.types.codec.RowCodec;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,11 @@ final class RowLog {
   private long rowCount;
 
   RowLog(Relation.Table table, WriteBudget budget) {
-    this.codec = RowCodec.of(table.types());
+    this(table.types(), budget);
+  }
+
+  RowLog(List<SqlType> types, WriteBudget budget) {
+    this.codec = RowCodec.of(types);
     this.budget = budget;
   }
 
@@ -49,6 +54,13 @@ final class RowLog {
     addAll(other);
     other.batches.clear();
     other.rowCount = 0;
+  }
+
+  /** Gives its rows back to the budget. */
+  void discard() {
+    budget.giveBack(Math.toIntExact(rowCount), Math.toIntExact(byteCount()));
+    batches.clear();
+    rowCount = 0;
   }
 
   long rowCount() {

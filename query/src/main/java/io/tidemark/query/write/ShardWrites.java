@@ -16,6 +16,7 @@ import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.query.worker.OneShard;
+import io.tidemark.query.write.TableWrites.Resolved;
 import io.tidemark.runtime.Codec;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
@@ -45,12 +46,13 @@ public final class ShardWrites {
       ShardWriter shard,
       WriteAdmission admission,
       BiConsumer<RelationId, Batch> listener) {
-    List<TableChange> changes;
+    List<Resolved> resolved;
     try {
-      changes = changesOf(new WireReader(request), catalog, shard, admission);
+      resolved = changesOf(new WireReader(request), catalog, shard, admission);
     } catch (MeteredReader.TooLong _) {
       return new WireWriter().writeLong(NEEDS_SCAN).toBytes();
     }
+    List<TableChange> changes = resolved.stream().map(Resolved::change).toList();
     admission.admit(demandOf(changes));
     for (TableChange change : changes) {
       new Constraints(change.table())
@@ -63,18 +65,21 @@ public final class ShardWrites {
       throw new InvariantViolation("a write failed after it had changed rows: " + e.toText());
     }
     return new WireWriter()
-        .writeLong(changes.stream().mapToLong(TableChange::rowCount).sum())
+        .writeLong(resolved.stream().mapToLong(Resolved::rowCount).sum())
         .toBytes();
   }
 
-  private static List<TableChange> changesOf(
+  private static List<Resolved> changesOf(
       WireReader in, Catalog catalog, ShardReader shard, WriteAdmission admission) {
     return switch (RequestKind.read(in)) {
       case CHANGE_ROWS -> readChanges(in, catalog, shard);
-      case RUN_STATEMENT -> List.of(runStatement(in, catalog, new MeteredReader(shard, admission)));
+      case RUN_STATEMENT ->
+          List.of(new Resolved(runStatement(in, catalog, new MeteredReader(shard, admission))));
       case APPLY_SCANNED ->
           List.of(
-              readEdit(in, catalog, shard).bringUpToDate(TableChange.readFrom(in, catalog), shard));
+              new Resolved(
+                  readEdit(in, catalog, shard)
+                      .bringUpToDate(TableChange.readFrom(in, catalog), shard)));
       case GET_KEYS, SCAN_PREFIXES, SCAN_PAGE, SWEEP, READ_RANGE, READ_CHANGED, BACKUP_PAGE ->
           throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a read was sent as a write");
     };
@@ -156,12 +161,10 @@ public final class ShardWrites {
     return new RowEdit(write, table, bindings.contextOn(new OneShard(shard)));
   }
 
-  private static List<TableChange> readChanges(WireReader in, Catalog catalog, ShardReader shard) {
-    List<TableChange> changes = new ArrayList<>();
+  private static List<Resolved> readChanges(WireReader in, Catalog catalog, ShardReader shard) {
+    List<Resolved> changes = new ArrayList<>();
     while (in.hasMore()) {
-      TableChange change = TableChange.readFrom(in, catalog);
-      new Constraints(change.table()).checkUnchanged(change.removed(), shard);
-      changes.add(change);
+      changes.add(TableWrites.readFrom(in, catalog).resolve(shard));
     }
     return changes;
   }

@@ -41,6 +41,13 @@ final class WriteBudget {
     report();
   }
 
+  /** Fails if a statement holds more than twice what it could change, as old and new rows. */
+  void hold(long bytes) {
+    if (bytes > 2 * MAX_BYTES) {
+      throw tooLarge((MAX_BYTES >> 20) + " MB of rows");
+    }
+  }
+
   void giveBack(int rows, int bytes) {
     usedBytes -= (long) rows * EXTRA_BYTES_PER_ROW + bytes;
   }

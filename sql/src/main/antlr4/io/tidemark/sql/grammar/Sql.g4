@@ -52,13 +52,21 @@ optionValue: STRING | sign=('-' | '+')? NUMBER | label;
 // Writes
 
 write
-  : 'insert' 'into' qualifiedName nameList? (query | 'default' 'values')      # insert
+  : 'insert' 'into' qualifiedName ('as' name)? nameList?
+      (query | 'default' 'values') onConflict?                                # insert
+  | 'truncate' 'table'? 'only'? qualifiedName (',' 'only'? qualifiedName)*
+      (('restart' | 'continue') 'identity')? ('cascade' | 'restrict')?        # truncate
   | 'update' qualifiedName ('as'? name)?
       'set' assignment (',' assignment)* ('where' expression)?                # update
   | 'delete' 'from' qualifiedName ('as'? name)? ('where' expression)?         # delete
   ;
 
-assignment: name '=' cell;
+assignment: name '=' cell | nameList '=' 'row'? row;
+
+onConflict
+  : 'on' 'conflict' (nameList ('where' expression)? | 'on' 'constraint' name)?
+      'do' ('nothing' | 'update' 'set' assignment (',' assignment)* ('where' where=expression)?)
+  ;
 
 copy
   : 'copy' (binary='binary'? qualifiedName nameList? | '(' (query | subscribe) ')')
@@ -266,6 +274,7 @@ bareLabel
   | 'set' | 'show' | 'source' | 'start' | 'stdin' | 'stdout' | 'substring' | 'time' | 'timestamp'
   | 'transaction' | 'trim' | 'uncommitted' | 'unknown' | 'update' | 'values' | 'varchar' | 'view'
   | 'work' | 'write' | 'zone'
+  | 'conflict' | 'continue' | 'identity' | 'nothing' | 'restart' | 'truncate'
   ;
 
 reserved

@@ -22,7 +22,7 @@ final class UnsupportedSyntax {
           explain delete, explain execute, explain ( = EXPLAIN with options,
           fetch, grant, import, listen, load, lock, merge, move, notify, prepare,
           reassign, refresh, reindex, revoke, security label,
-          truncate, unlisten, vacuum, rollback to, rollback work to, rollback transaction to,
+          unlisten, vacuum, rollback to, rollback work to, rollback transaction to,
           commit prepared, rollback prepared, discard plans, discard sequences, discard temp,
           set role, set constraints, set schema, set names, set transaction snapshot,
           set session authorization, reset session authorization, show session authorization,
@@ -46,7 +46,7 @@ final class UnsupportedSyntax {
           """
           with ordinality, with ties, with no data, within group, lateral,
           tablesample, window, for update, for no key update, for share, for key share,
-          on conflict, returning, overriding, current of, grouping sets, group by distinct,
+          returning, overriding, current of, grouping sets, group by distinct,
           group by all, similar to, overlaps, placing, variadic, current_time, localtime,
           unique, check, references, foreign key, generated, inherits, partition by, partition of,
           tablespace, deferrable, initially, and chain, and no chain, force quote, force null,
@@ -60,7 +60,7 @@ final class UnsupportedSyntax {
           [ [ = a multidimensional array, [ ? : = an array slice,
           [ : = an array slice, => = a named argument, := = a named argument,
           . * = a whole-row reference,
-          by ( ) = an empty grouping set, set ( = assigning to a list of columns,
+          by ( ) = an empty grouping set,
           year to = an interval with fields, day to = an interval with fields,
           hour to = an interval with fields, minute to = an interval with fields,
           current_timestamp ( = a timestamp precision, localtimestamp ( = a timestamp precision,
@@ -87,8 +87,6 @@ final class UnsupportedSyntax {
           phrases("using = DELETE with USING"),
           "copy",
           phrases("where = COPY with WHERE"),
-          "insert",
-          phrases("into ? as = an alias in INSERT"),
           "select",
           phrases(
               "into = SELECT INTO, using < = ORDER BY with USING, using > = ORDER BY with USING"));

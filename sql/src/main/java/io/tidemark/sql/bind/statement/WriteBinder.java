@@ -1,6 +1,7 @@
 package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.OnConflict;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.sql.bind.Binding;
@@ -14,16 +15,19 @@ import io.tidemark.sql.bind.query.QueryBinder;
 import io.tidemark.sql.bind.scalar.Clause;
 import io.tidemark.sql.bind.scalar.ExpressionBinder;
 import io.tidemark.sql.grammar.SqlParser.AssignmentContext;
+import io.tidemark.sql.grammar.SqlParser.CellContext;
 import io.tidemark.sql.grammar.SqlParser.DeleteContext;
 import io.tidemark.sql.grammar.SqlParser.ExpressionContext;
 import io.tidemark.sql.grammar.SqlParser.InsertContext;
 import io.tidemark.sql.grammar.SqlParser.NameContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
+import io.tidemark.sql.grammar.SqlParser.TruncateContext;
 import io.tidemark.sql.grammar.SqlParser.UpdateContext;
 import io.tidemark.sql.grammar.SqlParser.ValuesTermContext;
 import io.tidemark.sql.grammar.SqlParser.WriteContext;
 import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.Node;
 import io.tidemark.sql.optimize.ConstantFolding;
 import io.tidemark.sql.optimize.Optimizer;
 import io.tidemark.sql.subquery.Subqueries;
@@ -37,7 +41,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Binds INSERT, UPDATE and DELETE. No column has a default, so DEFAULT is NULL. */
+/** Binds INSERT, UPDATE, DELETE and TRUNCATE. No column has a default, so DEFAULT is NULL. */
 final class WriteBinder {
   private static final Expr DEFAULT = Exprs.nullOf(SqlType.UNKNOWN);
 
@@ -53,6 +57,12 @@ final class WriteBinder {
     return switch (write) {
       case InsertContext insert -> insert(insert);
       case UpdateContext update -> update(update);
+      case TruncateContext truncate ->
+          new Statement.Truncate(
+              truncate.qualifiedName().stream()
+                  .map(name -> table(name, binding).id())
+                  .distinct()
+                  .toList());
       case DeleteContext delete -> {
         Relation.Table table = table(delete.qualifiedName(), binding);
         yield new Statement.Delete(
@@ -90,10 +100,18 @@ final class WriteBinder {
       rows = queries.table(given.stream().map(complete).toList());
     } else {
       BoundQuery source = queries.bind(query, Scope.ROOT);
-      return new Statement.Insert(
-          table.id(), Optimizer.optimize(source.node(), complete.apply(source.values())));
+      return insert(insert, table, source.node(), complete.apply(source.values()));
     }
-    return new Statement.Insert(table.id(), Optimizer.optimize(rows.node(), rows.values()));
+    return insert(insert, table, rows.node(), rows.values());
+  }
+
+  private Statement insert(InsertContext insert, Relation.Table table, Node rows, List<Expr> row) {
+    List<Expr> proposed = new ArrayList<>(row);
+    OnConflict action =
+        insert.onConflict() == null
+            ? null
+            : new ConflictBinder(this, table, proposed).bind(insert.onConflict(), insert.name());
+    return new Statement.Insert(table.id(), Optimizer.optimize(rows, proposed), action);
   }
 
   private List<Expr> fullRow(
@@ -117,29 +135,43 @@ final class WriteBinder {
     Relation.Table table = table(update.qualifiedName(), binding);
     Scope scope = scopeOf(table, update.name());
     Expr condition = condition(scope, update.expression());
+    return new Statement.Update(table.id(), condition, newRow(table, scope, update.assignment()));
+  }
+
+  /** Returns what a row becomes, whose columns come first in the scope. */
+  List<Expr> newRow(Relation.Table table, Scope scope, List<AssignmentContext> assignments) {
     ExpressionBinder expressions = queries.expressions(scope, Clause.plain("UPDATE"));
-    List<Expr> row = new ArrayList<>(Output.values(scope.names().columns()));
+    List<Expr> row = new ArrayList<>(Exprs.positions(table.types()));
     Set<String> assigned = new HashSet<>();
-    for (AssignmentContext assignment : update.assignment()) {
-      String name = assignment.name().getText();
-      int position = Names.position(table, name);
-      if (!assigned.add(name)) {
-        throw Errors.syntax("multiple assignments to same column \"" + name + "\"");
+    for (AssignmentContext assignment : assignments) {
+      boolean single = assignment.name() != null;
+      List<String> names =
+          single ? List.of(assignment.name().getText()) : Names.of(assignment.nameList());
+      List<CellContext> cells = single ? List.of(assignment.cell()) : assignment.row().cell();
+      if (names.size() != cells.size()) {
+        throw Errors.syntax("number of columns does not match number of values");
       }
-      Expr value = expressions.bind(assignment.cell()).orElse(DEFAULT);
-      row.set(position, overOneRow(binding.typing().assign(value, table.columns().get(position))));
+      for (int i = 0; i < names.size(); i++) {
+        int position = Names.position(table, names.get(i));
+        if (!assigned.add(names.get(i))) {
+          throw Errors.syntax("multiple assignments to same column \"" + names.get(i) + "\"");
+        }
+        Expr value = expressions.bind(cells.get(i)).orElse(DEFAULT);
+        row.set(
+            position, overOneRow(binding.typing().assign(value, table.columns().get(position))));
+      }
     }
-    return new Statement.Update(table.id(), condition, List.copyOf(row));
+    return List.copyOf(row);
   }
 
   /** The columns' ids are their positions, so expressions need no lowering. */
-  private static Scope scopeOf(Relation.Table table, @Nullable NameContext alias) {
+  static Scope scopeOf(Relation.Table table, @Nullable NameContext alias) {
     List<Output> columns = Output.of(table, Exprs.positions(table.types()));
     return Scope.ROOT.nest(
         Namespace.of(alias == null ? table.name() : alias.getText(), columns, List.of()));
   }
 
-  private Expr condition(Scope scope, @Nullable ExpressionContext where) {
+  Expr condition(Scope scope, @Nullable ExpressionContext where) {
     return where == null
         ? Exprs.TRUE
         : overOneRow(queries.expressions(scope, Clause.plain("WHERE")).condition(where));
