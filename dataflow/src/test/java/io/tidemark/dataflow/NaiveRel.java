@@ -48,7 +48,18 @@ record NaiveRel(Engine engine) {
               .flatMap(row -> Collections.nCopies(Integer.parseInt(row.get(times)), row).stream())
               .toList();
       case Rel.TopN topN -> top(topN);
-      case Rel.Sort _ -> throw new AssertionError("a view has no sort");
+      case Rel.Sort(var input, var order, var offset, var limit) ->
+          top(
+              new Rel.TopN(
+                  input,
+                  List.of(),
+                  order,
+                  Rel.Ranking.ROW_NUMBER,
+                  offset instanceof Expr.Literal rows ? Long.parseLong(rows.text()) : 0,
+                  limit instanceof Expr.Literal rows
+                      ? Long.parseLong(rows.text())
+                      : Integer.MAX_VALUE,
+                  false));
     };
   }
 

@@ -127,6 +127,7 @@ final class RandomQueries {
             pick(
                 "> now() - INTERVAL '4 s'",
                 "<= now()",
+                "NOT BETWEEN now() - INTERVAL '3 s' AND now()",
                 "BETWEEN now() - INTERVAL '3 s' AND now() + INTERVAL '2 s'"));
   }
 

@@ -47,7 +47,18 @@ class TimeFilterTest {
         "ts >= date_trunc('month', now())",
         "ts < date_trunc('day', now() + INTERVAL '6 hours') - INTERVAL '1 month -28 days'",
         "ts >= date_bin('18 hours', now(), '2001-01-01')",
-        "now() > '2027-03-01'"
+        "now() > '2027-03-01'",
+        "ts IS NULL OR ts > now()",
+        "ts > now() OR k = 1",
+        "ts <> now()",
+        "NOT (ts > now() AND k > 0)",
+        "ts NOT BETWEEN now() - INTERVAL '1 day' AND now()",
+        "(ts < now()) IS NOT TRUE AND ts < now() + INTERVAL '2 days'",
+        "coalesce(ts > now(), k = 2)",
+        "ts::date IN (current_date, current_date - 2)",
+        "k = 0 OR ts + 6 / k * INTERVAL '6 hours' > now()",
+        "CASE WHEN k = 0 THEN ts > now() WHEN ts < now() THEN 4 / k = 2 ELSE NULL END",
+        "(k = 1 AND ts > now() - INTERVAL '1 day') OR (k = 2 AND ts <= now()) OR ts IS NULL"
       })
   void aViewEqualsItsQueryAtEachEpochsTime(String condition) {
     Random random = new Random(condition.hashCode());
@@ -87,6 +98,7 @@ class TimeFilterTest {
             "ts > now() - INTERVAL '1 day'",
             "ts <= now() + INTERVAL '1 day 10 minutes'",
             "ts::timestamp BETWEEN localtimestamp - INTERVAL '40 minutes' AND localtimestamp",
+            "ts::timestamp NOT BETWEEN localtimestamp - INTERVAL '40 minutes' AND localtimestamp",
             "ts::date = (localtimestamp - INTERVAL '89 minutes')::date",
             "ts >= date_trunc('day', now() AT TIME ZONE 'Cuba') AT TIME ZONE 'Cuba'");
     Instant first = Instant.parse(start);
@@ -155,8 +167,7 @@ class TimeFilterTest {
         "SELECT k, now() - ts AS age FROM events",
         "SELECT count(*), current_date FROM events",
         "SELECT count(*) FILTER (WHERE ts > now()) FROM events",
-        "SELECT k FROM events WHERE ts > now() OR k = 1",
-        "SELECT k FROM events WHERE ts <> now()",
+        "SELECT k FROM events WHERE CASE WHEN ts > now() THEN k ELSE 0 END = 1",
         "SELECT k FROM events WHERE ts > now() - INTERVAL '1 month'",
         "SELECT k FROM events WHERE ts > now() - k * INTERVAL '1 day'",
         "SELECT k FROM events WHERE ts > least(now(), ts)",

@@ -4,7 +4,7 @@ import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.join.BoundFilter;
 import io.tidemark.dataflow.pipeline.Pipeline;
-import io.tidemark.dataflow.time.TimeCondition;
+import io.tidemark.dataflow.time.TimeRule;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.SqlType;
@@ -124,11 +124,11 @@ public sealed interface Node {
   /**
    * Lets rows through while some conditions on {@code now()} hold.
    *
-   * @param input has the output's columns, and then the value of each condition
+   * @param input has the output's columns, and then the values of the rule
    */
-  record Expiring(Input input, List<TimeCondition> conditions, TableId table) implements Unary {
+  record Expiring(Input input, TimeRule rule, TableId table) implements Unary {
     public List<SqlType> outputTypes() {
-      return input.types().subList(0, input.types().size() - conditions.size());
+      return input.types().subList(0, input.types().size() - rule.values().size());
     }
 
     public boolean retractable() {

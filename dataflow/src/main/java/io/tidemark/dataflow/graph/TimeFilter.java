@@ -2,6 +2,7 @@ package io.tidemark.dataflow.graph;
 
 import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.time.TimeCondition;
+import io.tidemark.dataflow.time.TimeRule;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import java.util.ArrayList;
@@ -12,10 +13,10 @@ import java.util.Optional;
  * A filter that mentions {@code now()}, split into what happens before and after its rows wait.
  *
  * @param before has the other conditions, and yields the columns that wait and then the values of
- *     the conditions on time
+ *     the rule
  * @param after the outputs, over the columns that wait
  */
-record TimeFilter(Rel before, List<TimeCondition> conditions, List<Expr> after) {
+record TimeFilter(Rel before, TimeRule rule, List<Expr> after) {
   /** Splits a plan that has such a filter at its top, or under a projection there. */
   static Optional<TimeFilter> of(Rel rel) {
     Rel below = rel instanceof Rel.Project project ? project.input() : rel;
@@ -32,19 +33,13 @@ record TimeFilter(Rel before, List<TimeCondition> conditions, List<Expr> after) 
           places.set(column, new Expr.ColumnRef(sent.size(), columns.get(column).type()));
           sent.add(columns.get(column));
         });
-    List<TimeCondition> conditions =
-        condition
-            .operands("and")
-            .filter(TimeCondition::mentionsNow)
-            .map(TimeCondition::of)
-            .toList();
-    conditions.forEach(timed -> sent.add(timed.value()));
+    TimeRule rule =
+        TimeRule.of(condition.operands("and").filter(TimeCondition::mentionsNow).toList());
+    sent.addAll(rule.values());
     Rel filtered = timeless(condition).<Rel>map(rest -> new Rel.Filter(input, rest)).orElse(input);
     return Optional.of(
         new TimeFilter(
-            new Rel.Project(filtered, List.copyOf(sent)),
-            conditions,
-            Exprs.substitute(outputs, places)));
+            new Rel.Project(filtered, List.copyOf(sent)), rule, Exprs.substitute(outputs, places)));
   }
 
   /** Moves an inner join's conditions on time into a filter above it. */

@@ -173,7 +173,7 @@ final class ViewCompiler {
       node =
           new Node.Expiring(
               new Input(node.input().edges(), new Placement.ByColumns(origins)),
-              node.conditions(),
+              node.rule(),
               node.table());
       nodes.set(index, node);
     }
@@ -248,7 +248,7 @@ final class ViewCompiler {
 
   private Edge expiring(TimeFilter filter) {
     Node.Expiring node =
-        new Node.Expiring(leftInPlace(edges(filter.before())), filter.conditions(), newTable(true));
+        new Node.Expiring(leftInPlace(edges(filter.before())), filter.rule(), newTable(true));
     if (node.input().placement() instanceof Placement.Scattered) {
       movable.add(nodes.size());
     }

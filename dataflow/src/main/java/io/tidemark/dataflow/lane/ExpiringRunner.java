@@ -9,8 +9,8 @@ import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.dataflow.time.Agenda;
 import io.tidemark.dataflow.time.Appointments;
 import io.tidemark.dataflow.time.ChunkAgenda;
-import io.tidemark.dataflow.time.Lifetimes;
 import io.tidemark.dataflow.time.RowAgenda;
+import io.tidemark.dataflow.time.Timetable;
 import io.tidemark.plan.ViewError;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -25,7 +25,7 @@ final class ExpiringRunner implements NodeRunner {
   private final int costPerByte;
   private final CountedRows arriving;
   private final CountedRows leaving;
-  private final Lifetimes lifetimes;
+  private final Timetable timetable;
   private final Agenda agenda;
   private final Appointments appointments = new Appointments();
   private final BytesVector presentCounts = new BytesVector();
@@ -37,7 +37,7 @@ final class ExpiringRunner implements NodeRunner {
     costPerByte = node.retractable() ? Allowance.ORDERED_ROW_COST : 1;
     arriving = new CountedRows(node.input().types(), node.input().key());
     leaving = new CountedRows(node.outputTypes(), List.of());
-    lifetimes = new Lifetimes(node.conditions(), node.outputTypes().size());
+    timetable = Timetable.of(node.rule(), node.outputTypes().size());
     agenda = node.retractable() ? new RowAgenda(node.table()) : new ChunkAgenda(node.table());
   }
 
@@ -63,12 +63,12 @@ final class ExpiringRunner implements NodeRunner {
   private void admit(Batch batch, Turn turn, Audience audience) {
     long now = turn.timeMicros();
     BytesVector rows = leaving.encodeRows(batch);
-    lifetimes.measure(batch);
+    timetable.measure(batch);
     appointments.clear();
     presentCounts.clear();
     for (int row = 0; row < batch.size(); row++) {
       boolean isThere =
-          lifetimes.schedule(batch, row, agenda.clockOf(rows, row, now), appointments);
+          timetable.schedule(batch, row, agenda.clockOf(rows, row, now), appointments);
       Counts.append(presentCounts, isThere ? batch.weight(row) : 0);
     }
     agenda.add(appointments, rows, now, turn.state());

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
-/** Works out from when and until when rows meet their conditions. It belongs to one thread. */
-public final class Lifetimes {
+/** The timetable of conditions that must all hold, which they do for one stretch of time. */
+final class Lifetimes implements Timetable {
   static final long NEVER = Long.MAX_VALUE;
 
   private final List<Limit> limits = new ArrayList<>();
@@ -30,7 +30,7 @@ public final class Lifetimes {
   }
 
   /** Makes one for batches that have the conditions' values from a column on. */
-  public Lifetimes(List<TimeCondition> conditions, int firstValueColumn) {
+  Lifetimes(List<TimeCondition> conditions, int firstValueColumn) {
     for (int i = 0; i < conditions.size(); i++) {
       String comparison = conditions.get(i).comparison();
       ClockInverse clock = new ClockInverse(conditions.get(i).clock());
@@ -44,6 +44,7 @@ public final class Lifetimes {
     }
   }
 
+  @Override
   public void measure(Batch batch) {
     starts = Scratch.atLeast(starts, batch.size());
     ends = Scratch.atLeast(ends, batch.size());
@@ -53,10 +54,7 @@ public final class Lifetimes {
     limits.forEach(limit -> narrow(limit, batch));
   }
 
-  /**
-   * Adds the comings and goings of a row of the measured batch that lie after now, and tells
-   * whether it is there now.
-   */
+  @Override
   public boolean schedule(Batch batch, int row, long nowMicros, Appointments later) {
     long start = starts[row];
     long end = ends[row];

@@ -40,7 +40,7 @@ public record TimeCondition(Expr clock, String comparison, Expr value) {
   public static SqlException misuse() {
     return SqlException.unsupported(
         "now() in a materialized view, other than in a filter such as"
-            + " ts > now() - INTERVAL '5 minutes' that is joined to others by AND,");
+            + " ts > now() - INTERVAL '5 minutes',");
   }
 
   /**

@@ -2,6 +2,7 @@ package io.tidemark.sql.optimize;
 
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
+import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Node;
 import io.tidemark.sql.logical.Nodes;
 import java.util.List;
@@ -12,8 +13,16 @@ public final class Optimizer {
 
   /** Returns a plan that yields the given values for each row of the node. */
   public static Rel optimize(Node node, List<Expr> outputs) {
-    Node folded = Nodes.mapExpressions(node, ConstantFolding::fold);
-    Node pushed = PredicatePushdown.push(folded, List.of());
-    return Lowering.lower(pushed, Expr.map(outputs, ConstantFolding::fold));
+    return Lowering.lower(pushed(node), Expr.map(outputs, ConstantFolding::fold));
+  }
+
+  /** As {@link #optimize}, for a plan that is kept up to date. */
+  public static Rel optimizeView(Node node, List<Expr> outputs, ColumnIds ids) {
+    return Lowering.lower(
+        SharedRankings.bound(pushed(node), ids), Expr.map(outputs, ConstantFolding::fold));
+  }
+
+  private static Node pushed(Node node) {
+    return PredicatePushdown.push(Nodes.mapExpressions(node, ConstantFolding::fold), List.of());
   }
 }

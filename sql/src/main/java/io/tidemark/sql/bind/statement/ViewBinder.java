@@ -18,6 +18,7 @@ import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.NameListContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.optimize.Optimizer;
 import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.SqlException;
 import java.util.List;
@@ -80,17 +81,36 @@ final class ViewBinder {
     }
     List<Output> outputs = Output.renamed(bound.outputs(), columnNames, view);
     Names.requireDistinct(outputs.stream().map(Output::name).toList());
-    Statement.Query planned = StatementBinder.planned(new BoundQuery(bound.node(), outputs));
+    Statement.Query planned =
+        new Statement.Query(
+            Optimizer.optimizeView(bound.node(), bound.values(), binding.ids()),
+            new BoundQuery(bound.node(), outputs).description());
     binding.inputs().refuseLostColumns(planned.plan());
     return planned;
   }
 
   /** One new row could renumber all others. */
   private static void refuseUnboundedRankings(Rel plan) {
-    if (plan instanceof Rel.TopN top && top.emitsPlace() && top.limit() == Node.Rank.UNBOUNDED) {
+    if (plan instanceof Rel.TopN top
+        && top.emitsPlace()
+        && top.limit() == Node.Rank.UNBOUNDED
+        && !isShort(top.input(), top.partition().size())) {
       throw SqlException.unsupported(
-          "a window function without a filter such as place <= 10, in a materialized view,");
+          "a window function without a filter such as place <= 10, or beside a row_number() in"
+              + " another order, in a materialized view,");
     }
     plan.inputs().forEach(ViewBinder::refuseUnboundedRankings);
+  }
+
+  /** Tells whether rows are the leaders of a ranking whose partitions are no finer than this. */
+  private static boolean isShort(Rel rows, int partitionColumns) {
+    return switch (rows) {
+      case Rel.TopN top when top.limit() != Node.Rank.UNBOUNDED ->
+          top.offset() + top.limit() != Node.Rank.UNBOUNDED
+              && top.partition().size() <= partitionColumns;
+      case Rel.TopN _, Rel.Filter _, Rel.Project _ ->
+          isShort(rows.inputs().getFirst(), partitionColumns);
+      default -> false;
+    };
   }
 }

@@ -1,0 +1,186 @@
+package io.tidemark.sql.optimize;
+
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.plan.Rel;
+import io.tidemark.sql.logical.ColumnIds;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.Nodes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Plans several rankings of the same rows for a view, which cannot number all its input. One
+ * bounded ranking picks the rows. Another that orders them alike then numbers only those, and one
+ * that does not is bounded by itself and joined to them.
+ */
+final class SharedRankings {
+  /** From the top down. */
+  private final List<Node.Rank> rankings = new ArrayList<>();
+
+  private final List<Expr> conditions = new ArrayList<>();
+  private final ColumnIds ids;
+
+  private SharedRankings(ColumnIds ids) {
+    this.ids = ids;
+  }
+
+  /** Rewrites a plan whose conditions have been pushed down. */
+  static Node bound(Node node, ColumnIds ids) {
+    SharedRankings shared = new SharedRankings(ids);
+    Node top = node;
+    if (node instanceof Node.Filter filter) {
+      shared.conditions.addAll(filter.conditions());
+      top = filter.input();
+    }
+    if (top instanceof Node.Rank rank) {
+      shared.rankings.add(rank);
+      Node rows = shared.collect(rank.input());
+      shared.rankings.replaceAll(each -> PlaceBounds.tighten(each, shared.conditions));
+      for (Node.Rank picker : shared.rankings) {
+        if (shared.rankings.size() > 1 && shared.canPick(picker)) {
+          return shared.plan(picker, bound(rows, ids));
+        }
+      }
+    }
+    return Nodes.mapInputs(node, input -> bound(input, ids));
+  }
+
+  /** Takes the rankings that keep all rows out of a plan's top, and returns what is left. */
+  private Node collect(Node node) {
+    return switch (node) {
+      case Node.Rank rank when !isBounded(rank) && rank.offset() == 0 && take(rank) ->
+          collect(rank.input());
+      case Node.Extend extend
+          when !readsPlace(extend.input(), Exprs.columns(extend.definitions().values())) ->
+          new Node.Extend(collect(extend.input()), extend.definitions());
+      case Node.Filter filter
+          when filter.input() instanceof Node.Rank rank
+              && !isBounded(rank)
+              && filter.conditions().stream().allMatch(this::keepsWholePartitions) -> {
+        conditions.addAll(filter.conditions());
+        yield collect(filter.input());
+      }
+      default -> node;
+    };
+  }
+
+  private static boolean readsPlace(Node node, Set<ColumnRef> read) {
+    return switch (node) {
+      case Node.Rank rank -> read.contains(rank.place()) || readsPlace(rank.input(), read);
+      case Node.Extend _, Node.Filter _ -> readsPlace(Nodes.inputs(node).getFirst(), read);
+      default -> false;
+    };
+  }
+
+  private boolean keepsWholePartitions(Expr condition) {
+    return rankings.stream().allMatch(rank -> Exprs.readsOnly(condition, rank.partition()));
+  }
+
+  /** Adds a ranking, unless those above it need its places. */
+  private boolean take(Node.Rank rank) {
+    List<Node.Rank> above = rankings.stream().map(each -> inOrderOf(rank, each)).toList();
+    if (above.stream().anyMatch(each -> columnsOf(each).contains(rank.place()))) {
+      return false;
+    }
+    Collections.copy(rankings, above);
+    return rankings.add(rank);
+  }
+
+  /** Within its partition, to sort by a ranking's place is to sort by its order. */
+  private static Node.Rank inOrderOf(Node.Rank lower, Node.Rank upper) {
+    if (upper.order().isEmpty()
+        || !upper.order().getFirst().column().equals(lower.place())
+        || upper.order().getFirst().descending()
+        || (lower.ranking() == Rel.Ranking.ROW_NUMBER && upper.ranking() != lower.ranking())
+        || !upper.partition().containsAll(lower.partition())) {
+      return upper;
+    }
+    // Row numbers leave no ties for further columns to settle.
+    Stream<Node.Order> further =
+        upper.order().stream().skip(1).filter(_ -> lower.ranking() != Rel.Ranking.ROW_NUMBER);
+    return new Node.Rank(
+        upper.input(),
+        upper.partition(),
+        Stream.concat(lower.order().stream(), further).toList(),
+        upper.ranking(),
+        upper.offset(),
+        upper.last(),
+        upper.place());
+  }
+
+  private boolean canPick(Node.Rank picker) {
+    return isBounded(picker)
+        && rankings.stream()
+            .allMatch(other ->
+                other.place().equals(picker.place())
+                    || follows(other, picker)
+                    || (isBounded(other) && other.ranking() != Rel.Ranking.ROW_NUMBER));
+  }
+
+  /** Tells whether the picker keeps, with a row, all that come before it in the other ranking. */
+  private static boolean follows(Node.Rank other, Node.Rank picker) {
+    return other.partition().containsAll(picker.partition())
+        && (startsWith(picker.order(), other.order())
+            || (picker.ranking() != Rel.Ranking.ROW_NUMBER
+                && startsWith(other.order(), picker.order())));
+  }
+
+  private static boolean startsWith(List<Node.Order> order, List<Node.Order> start) {
+    return order.size() >= start.size() && order.subList(0, start.size()).equals(start);
+  }
+
+  private Node plan(Node.Rank picker, Node rows) {
+    List<Node.Rank> others =
+        rankings.stream().filter(other -> !other.place().equals(picker.place())).toList();
+    Node node = over(rows, picker, picker.last());
+    for (Node.Rank other : others) {
+      if (follows(other, picker)) {
+        node = over(node, other, Node.Rank.UNBOUNDED);
+      }
+    }
+    for (Node.Rank other : others) {
+      if (!follows(other, picker)) {
+        node = joined(node, over(rows, other, other.last()));
+      }
+    }
+    Node.Rank top = rankings.getFirst();
+    if (top.offset() > 0) {
+      conditions.add(Exprs.test(">", top.place(), Exprs.bigint(top.offset())));
+    }
+    if (others.contains(top) && isBounded(top)) {
+      conditions.add(Exprs.test("<=", top.place(), Exprs.bigint(top.last())));
+    }
+    return Nodes.filter(node, conditions);
+  }
+
+  private static Node.Rank over(Node rows, Node.Rank rank, long last) {
+    return new Node.Rank(
+        rows, rank.partition(), rank.order(), rank.ranking(), 0, last, rank.place());
+  }
+
+  /** Rows that tie have one rank, so their partition and order look it up. */
+  private Node joined(Node rows, Node.Rank rank) {
+    List<ColumnRef> columns = columnsOf(rank);
+    List<ColumnRef> copies = ids.next(Exprs.types(columns));
+    Node ranks =
+        Nodes.distinct(
+            Nodes.extend(rank, Exprs.zip(copies, List.<Expr>copyOf(columns))),
+            Exprs.concat(copies, List.of(rank.place())));
+    return new Node.Join(Rel.JoinKind.INNER, rows, ranks, Exprs.notDistinct(columns, copies));
+  }
+
+  private static List<ColumnRef> columnsOf(Node.Rank rank) {
+    return Stream.concat(rank.partition().stream(), rank.order().stream().map(Node.Order::column))
+        .distinct()
+        .toList();
+  }
+
+  private static boolean isBounded(Node.Rank rank) {
+    return rank.last() != Node.Rank.UNBOUNDED;
+  }
+}
