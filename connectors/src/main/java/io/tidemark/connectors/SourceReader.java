@@ -108,6 +108,11 @@ public interface SourceReader extends AutoCloseable {
      */
     void events(Batch events);
 
+    /** Returns after how many bytes of events a poll should end. */
+    default int maxBytes() {
+      return Integer.MAX_VALUE;
+    }
+
     void rejected(int partition, long offset, String reason, byte[] payload);
   }
 }

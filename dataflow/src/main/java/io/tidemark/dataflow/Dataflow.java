@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
@@ -24,6 +25,9 @@ public interface Dataflow {
    * @param views selects which of the views that read the source get these events
    */
   void ingest(RelationId source, Batch events, Predicate<RelationId> views);
+
+  /** Returns the most that its views' first step can make of a row of a source or a table. */
+  RowCost costOf(RelationId input);
 
   /** Passes on changes that were just written to a user's table, before stage 1 of its shard. */
   void tableChanged(RelationId table, Batch changes, ShardWriter state, EpochContext epoch);

@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +24,9 @@ public final class LocalCluster implements AutoCloseable {
   private final Map<String, String> environment;
   private final Thread stopAtExit = new Thread(this::down, "stop-cluster");
   private volatile List<Member> members = List.of();
+
+  /** The processes that were told to end, or whose deaths have been reported. */
+  private final Set<Long> accountedFor = ConcurrentHashMap.newKeySet();
 
   /**
    * How to start a cluster.
@@ -110,23 +115,42 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void run(String verb, String... arguments) {
+    reportDeaths();
     ProcessBuilder call = command(verb, arguments);
     if (!options.cpus().isEmpty()) {
       call.command().addAll(0, List.of("taskset", "-c", options.cpus()));
     }
     call.environment().merge("TIDEMARK_JAVA_OPTS", options.javaOptions(), (a, b) -> a + " " + b);
     Commands.run(call).checkedOutput();
+    // The command may have stopped nodes, by a rolling restart or by shrinking the cluster.
+    members.stream()
+        .flatMapToLong(node -> node.pid().stream())
+        .filter(NodeLogs::hasEnded)
+        .forEach(accountedFor::add);
     members = status();
   }
 
   /** Stops all nodes in an orderly way. */
   public void down() {
+    reportDeaths();
+    members.forEach(node -> node.pid().ifPresent(accountedFor::add));
     Commands.run(command("down")).checkedOutput();
+  }
+
+  /** Prints the end of the log of each node that has ended although nothing here stopped it. */
+  private void reportDeaths() {
+    for (Member node : members) {
+      long pid = node.pid().orElse(0);
+      if (pid != 0 && NodeLogs.hasEnded(pid) && accountedFor.add(pid)) {
+        NodeLogs.printEnd(node.name(), node.logFile());
+      }
+    }
   }
 
   /** Asks the command line for the nodes as they are now. */
   public List<Member> status() {
     String json = Commands.run(command("status", "--json")).checkedOutput();
+    reportDeaths();
     return JsonMapper.shared()
         .readTree(json)
         .get("nodes")
@@ -151,6 +175,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void end(String signal, int... nodes) {
+    Arrays.stream(nodes).forEach(node -> members.get(node).pid().ifPresent(accountedFor::add));
     signal(signal, nodes);
     List<Member> now;
     do {

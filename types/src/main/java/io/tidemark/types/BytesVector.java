@@ -44,10 +44,8 @@ public final class BytesVector extends Vector {
             SqlState.PROGRAM_LIMIT_EXCEEDED,
             "the strings of one batch of rows take more than %d MB".formatted(maxBytes >> 20));
       }
-      data =
-          Arrays.copyOf(
-              data,
-              HeapGuard.admit(Math.max(Math.addExact(used, count), data.length * 2), Byte.BYTES));
+      int length = Math.max(Math.addExact(used, count), data.length * 2);
+      data = HeapGuard.allocate(length, () -> Arrays.copyOf(data, length));
     }
   }
 

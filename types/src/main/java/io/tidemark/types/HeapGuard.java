@@ -1,23 +1,46 @@
 package io.tidemark.types;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Refuses a view a huge array that the heap has no room for. The view then fails and can be
- * suspended, whereas an {@link OutOfMemoryError} ends the node, and then the next that takes over.
+ * Refuses a view memory that the heap has no room for. The view then fails and can be suspended,
+ * whereas an {@link OutOfMemoryError} ends the node, and then the next that takes over.
  */
 public final class HeapGuard {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
+  /** Smaller arrays are covered by the estimates of those who keep them. */
+  private static final int COUNTED_BYTES = 128 << 10;
+
   /**
-   * No healthy view asks for so much at once, so none is blamed for a heap that others have filled.
+   * No healthy view asks for so much in one stage, so none is blamed for a heap that others have
+   * filled.
    */
-  private static final long HUGE_BYTES = HEAP_BYTES / 16;
+  private static final long SUSPECT_BYTES = HEAP_BYTES / 16;
 
-  /** What is left for other threads, and for the copies that are made of the array. */
-  private static final long RESERVE_BYTES = HEAP_BYTES / 3;
+  /** All workers may send their rows to the same one, whatever room their own heaps have. */
+  private static final long MAX_SENT_BYTES = HEAP_BYTES / 5;
 
-  private static final ThreadLocal<Boolean> GUARDED = ThreadLocal.withInitial(() -> false);
+  /** What is left for other threads, and for the copies that the store makes of the rows. */
+  private static final long RESERVE_BYTES = HEAP_BYTES * 2 / 5;
+
+  private static final ThreadLocal<@Nullable Tally> TALLIES = new ThreadLocal<>();
 
   private HeapGuard() {}
+
+  /** What one view has asked for in one stage, on all threads. */
+  public static final class Account {
+    private final AtomicLong allocatedBytes = new AtomicLong();
+    private final AtomicLong sentBytes = new AtomicLong();
+  }
+
+  /** What one thread does. */
+  private static final class Tally {
+    @Nullable Account account;
+    long grownBytes;
+  }
 
   /**
    * Says that there is no room. It is no {@link SqlException}, which would fail a row by chance.
@@ -27,27 +50,88 @@ public final class HeapGuard {
 
     Exhausted(long bytes) {
       super(
-          "it needs %d MB at once, which a worker's heap of %d MB has no room for"
+          "it needs over %d MB in one epoch, which a worker's heap of %d MB has no room for"
               .formatted(bytes >> 20, HEAP_BYTES >> 20));
     }
   }
 
   /** Turns the guard on for the calling thread, which runs views. */
   public static void guardThisThread() {
-    GUARDED.set(true);
+    TALLIES.set(new Tally());
   }
 
-  /** Returns the length of an array that is about to be made, unless it is refused. */
-  public static int admit(int length, int elementBytes) {
-    long bytes = (long) length * elementBytes;
-    if (bytes > HUGE_BYTES && GUARDED.get() && !fits(bytes)) {
+  /** Charges what this thread asks for to an account, and returns the one that was charged. */
+  public static @Nullable Account chargeTo(@Nullable Account account) {
+    Tally tally = TALLIES.get();
+    if (tally == null) {
+      return null;
+    }
+    Account before = tally.account;
+    tally.account = account;
+    return before;
+  }
+
+  /** Returns the size of the large arrays that this thread has made since it last asked. */
+  public static long takeGrownBytes() {
+    Tally tally = TALLIES.get();
+    if (tally == null) {
+      return 0;
+    }
+    long grown = tally.grownBytes;
+    tally.grownBytes = 0;
+    return grown;
+  }
+
+  /** Returns whether the view at work has sent so much that it should put off all that it can. */
+  public static boolean isCrowded() {
+    Tally tally = TALLIES.get();
+    return tally != null && tally.account != null && tally.account.sentBytes.get() > SUSPECT_BYTES;
+  }
+
+  /** Makes an array of scratch memory, unless it is refused. */
+  public static <T> T allocate(long bytes, Supplier<T> array) {
+    Tally tally = bytes < COUNTED_BYTES ? null : TALLIES.get();
+    if (tally == null) {
+      return array.get();
+    }
+    tally.grownBytes += bytes;
+    long total = tally.account == null ? bytes : tally.account.allocatedBytes.addAndGet(bytes);
+    return total > SUSPECT_BYTES ? ifThereIsRoom(bytes, total, array) : array.get();
+  }
+
+  /** Fails unless so many more bytes of rows may wait for a later stage. */
+  public static void admitSent(long bytes) {
+    Tally tally = TALLIES.get();
+    if (tally == null || tally.account == null) {
+      return;
+    }
+    long sent = tally.account.sentBytes.addAndGet(bytes);
+    if (sent > MAX_SENT_BYTES) {
+      throw new Exhausted(MAX_SENT_BYTES);
+    }
+    long total = tally.account.allocatedBytes.addAndGet(bytes);
+    if (total > SUSPECT_BYTES) {
+      var _ = ifThereIsRoom(bytes, total, () -> true);
+    }
+  }
+
+  /** Fails if a stage's input in one shard leaves no room for so many copies of it. */
+  public static void admitReceived(long bytes, int copies) {
+    if (bytes > SUSPECT_BYTES && TALLIES.get() != null) {
+      var _ = ifThereIsRoom(copies * bytes, copies * bytes, () -> true);
+    }
+  }
+
+  /** One thread at a time, or all would see the same room. */
+  private static synchronized <T> T ifThereIsRoom(long bytes, long total, Supplier<T> work) {
+    if (!fits(bytes)) {
       // Only a collection tells how much of the heap is garbage.
       System.gc();
       if (!fits(bytes)) {
-        throw new Exhausted(bytes);
+        throw new Exhausted(total);
       }
     }
-    return length;
+    return work.get();
   }
 
   private static boolean fits(long bytes) {

@@ -96,13 +96,14 @@ final class KafkaReader implements SourceReader {
 
   private int decode(Slicer slicer, int maxEvents, Sink sink) {
     int count = 0;
-    for (int bytes = 0; count < maxEvents && bytes < BYTES_PER_POLL; bytes += slicer.bytes) {
+    int maxBytes = Math.min(BYTES_PER_POLL, sink.maxBytes());
+    for (int bytes = 0; count < maxEvents && bytes < maxBytes; bytes += slicer.bytes) {
       Slicer.Order order = partitions.checkOut();
       if (order == null) {
         break;
       }
       try {
-        slicer.cut(order, maxEvents - count);
+        slicer.cut(order, maxEvents - count, maxBytes);
         partitions.checkIn(order, slicer);
         slicer.decode(order.partition().index, sink);
       } catch (UnreadableLog e) {

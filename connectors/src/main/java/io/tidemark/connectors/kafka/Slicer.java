@@ -68,6 +68,7 @@ final class Slicer {
   private final RecordCursor record = new RecordCursor();
   private @Nullable BufferSupplier spareBuffers;
   private int firstByte;
+  private int maxBytes;
   private int oversizedBytes;
   private long grantedBytes;
 
@@ -80,8 +81,9 @@ final class Slicer {
     return decoder;
   }
 
-  /** Cuts a slice of up to this many records. */
-  void cut(Order order, int maxEvents) throws UnreadableLog {
+  /** Cuts a slice of up to this many records, which ends once it has so many bytes. */
+  void cut(Order order, int maxEvents, int enoughBytes) throws UnreadableLog {
+    maxBytes = enoughBytes;
     count = 0;
     bytes = 0;
     oversizedBytes = 0;
@@ -179,7 +181,7 @@ final class Slicer {
     firstByte = record.at;
     int most = Math.min(maxEvents, open.remaining);
     int start = record.at;
-    while (count < most && record.next()) {
+    while (count < most && bytes < maxBytes && record.next()) {
       if (record.offset >= order.limit()
           || (record.timeMillis > order.horizonMillis() && count > 0)
           || !decoder.isReadyFor(record)

@@ -8,24 +8,26 @@ public final class Scratch {
   private Scratch() {}
 
   public static int[] atLeast(int[] array, int length) {
-    return array.length >= length
-        ? array
-        : Arrays.copyOf(array, grown(array.length, length, Integer.BYTES));
+    return array.length >= length ? array : grown(array, Math.max(length, 2 * array.length));
   }
 
   public static long[] atLeast(long[] array, int length) {
-    return array.length >= length
-        ? array
-        : Arrays.copyOf(array, grown(array.length, length, Long.BYTES));
+    return array.length >= length ? array : grown(array, Math.max(length, 2 * array.length));
   }
 
   public static byte[] atLeast(byte[] array, int length) {
-    return array.length >= length
-        ? array
-        : Arrays.copyOf(array, grown(array.length, length, Byte.BYTES));
+    return array.length >= length ? array : grown(array, Math.max(length, 2 * array.length));
   }
 
-  private static int grown(int old, int needed, int elementBytes) {
-    return HeapGuard.admit(Math.max(needed, old * 2), elementBytes);
+  private static int[] grown(int[] array, int length) {
+    return HeapGuard.allocate((long) Integer.BYTES * length, () -> Arrays.copyOf(array, length));
+  }
+
+  private static long[] grown(long[] array, int length) {
+    return HeapGuard.allocate((long) Long.BYTES * length, () -> Arrays.copyOf(array, length));
+  }
+
+  private static byte[] grown(byte[] array, int length) {
+    return HeapGuard.allocate(length, () -> Arrays.copyOf(array, length));
   }
 }

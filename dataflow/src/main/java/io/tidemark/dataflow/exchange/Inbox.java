@@ -2,14 +2,22 @@ package io.tidemark.dataflow.exchange;
 
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Words;
+import io.tidemark.types.HeapGuard;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
 
 /** The records of one stage of one shard, by channel: from parcels, and from nodes of that run. */
 public final class Inbox {
   /** A burst should not tie up its memory in every lane. */
   private static final int MAX_KEPT_BYTES = 1 << 20;
+
+  /** The rows lie here, in an operator's scratch memory, and twice in the shard's delta. */
+  private static final int COPIES_OF_INPUT = 4;
 
   private final Records none = new Records();
   private final Channels received;
@@ -27,6 +35,7 @@ public final class Inbox {
     for (byte[] parcel : parcels) {
       total += parcel.length;
     }
+    HeapGuard.admitReceived(total, COPIES_OF_INPUT);
     data = Scratch.atLeast(data, Math.toIntExact(total));
     int end = 0;
     for (byte[] parcel : parcels) {
@@ -34,6 +43,17 @@ public final class Inbox {
       end += parcel.length;
     }
     Records.split(data, end, received);
+  }
+
+  /** Returns the channel that has the most bytes in parcels that were too much to open at once. */
+  public int fullestChannel(List<byte[]> parcels) {
+    Map<Integer, Long> bytes = new TreeMap<>();
+    for (byte[] parcel : parcels) {
+      Records.split(Arrays.copyOf(parcel, parcel.length + Words.SLACK), parcel.length, received);
+      received.forEachInUse(channel -> bytes.merge(channel, take(channel).bytes(), Long::sum));
+      received.clear();
+    }
+    return Collections.max(bytes.entrySet(), Map.Entry.comparingByValue()).getKey();
   }
 
   /** Returns the way into a channel for records that need no parcel. */

@@ -169,10 +169,11 @@ public final class Outbox {
   }
 
   private void pack() {
+    HeapGuard.admitSent(used);
     byte[][] contents = new byte[shardCount][];
     for (int shard = 0; shard < shardCount; shard++) {
       if (parcelBytes[shard] > 0) {
-        contents[shard] = new byte[HeapGuard.admit(parcelBytes[shard], Byte.BYTES)];
+        contents[shard] = new byte[parcelBytes[shard]];
         packed.add(new Dataflow.Parcel(stage, shard, contents[shard]));
       }
     }

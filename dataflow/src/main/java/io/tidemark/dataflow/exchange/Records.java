@@ -106,6 +106,11 @@ public final class Records {
     return keys.size;
   }
 
+  /** Returns about how long the records are together. */
+  public long bytes() {
+    return room(keys, values);
+  }
+
   /** Returns some of the records, which last as long as these. */
   public Records select(int[] rows) {
     Records some = new Records();

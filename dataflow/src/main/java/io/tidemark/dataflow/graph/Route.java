@@ -1,6 +1,8 @@
 package io.tidemark.dataflow.graph;
 
+import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.types.RelationId;
+import java.util.stream.Stream;
 
 /**
  * An edge with its place in a schedule.
@@ -11,6 +13,11 @@ import io.tidemark.types.RelationId;
  */
 public record Route(
     int number, Schedule.Task task, Input input, Edge edge, int channel, boolean direct) {
+  /** Returns the most that some routes together can make of one row. */
+  public static RowCost costOf(Stream<Route> routes) {
+    return RowCost.sum(routes.map(route -> RowCost.of(route.edge.pipeline())).toList());
+  }
+
   /** Returns the view that the edge belongs to. */
   public RelationId view() {
     return task.view();

@@ -8,6 +8,7 @@ import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.pipeline.RowPicker;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
@@ -58,10 +59,13 @@ final class Audience {
   void publish(Batch rows) {
     if (rows.size() > 0) {
       for (Route route : listening) {
+        HeapGuard.Account outer = HeapGuard.chargeTo(wiring.accountOf(route.view()));
         try {
           wiring.sender(route, rows.size()).accept(rows);
         } catch (RuntimeException | StackOverflowError e) {
           throw ViewFailure.blaming(route.view(), e);
+        } finally {
+          HeapGuard.chargeTo(outer);
         }
         wiring.settle();
       }

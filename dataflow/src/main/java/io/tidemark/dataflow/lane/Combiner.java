@@ -7,6 +7,7 @@ import io.tidemark.dataflow.exchange.Destination;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.Vector;
 import java.util.List;
 
 /** Sums up an aggregate's rows before they are sent, in a table small enough to stay in cache. */
@@ -27,9 +28,13 @@ final class Combiner implements Unloader.Receiver {
   private static final int SHIPPED_FILLS_BETWEEN_TRIALS = 63;
   private static final int TYPICAL_RECORD_BYTES = 32;
 
+  /** A group may keep any of its rows' values, so long ones are handed on early. */
+  private static final int MAX_LONG_VALUE_BYTES = 256 << 10;
+
   private final GroupTable table;
   private final Destination destination;
   private int rows;
+  private long longValueBytes;
   private int fillsToBypass;
 
   private long minRowsToShip;
@@ -46,6 +51,7 @@ final class Combiner implements Unloader.Receiver {
 
   void add(Batch batch, Feed feed) {
     table.add(batch, feed);
+    noteLongValues(batch);
     added(batch.size());
   }
 
@@ -69,10 +75,25 @@ final class Combiner implements Unloader.Receiver {
     rowsToShip = 0;
   }
 
+  private void noteLongValues(Batch batch) {
+    for (Vector column : batch.columns()) {
+      if (column instanceof BytesVector strings && strings.size == batch.size()) {
+        long bytes = -(long) TYPICAL_RECORD_BYTES * strings.size;
+        // Strings may be slices of a far longer array, but are never longer than that.
+        for (int row = 0; strings.used + bytes > 0 && row < strings.size; row++) {
+          bytes += strings.nulls[row] ? 0 : strings.lengths[row];
+        }
+        longValueBytes += Math.max(0, bytes);
+      }
+    }
+  }
+
   private void added(int count) {
     rows += count;
     if (table.size() >= MAX_GROUPS || rows >= MAX_ROWS) {
       decideOnNextFill();
+      drain();
+    } else if (longValueBytes > MAX_LONG_VALUE_BYTES) {
       drain();
     }
   }
@@ -124,6 +145,7 @@ final class Combiner implements Unloader.Receiver {
       destination.send(table.keys(), table.states());
       table.clear();
       rows = 0;
+      longValueBytes = 0;
     }
   }
 }

@@ -9,6 +9,7 @@ import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.graph.Schedule;
 import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
@@ -16,6 +17,7 @@ import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
+import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Vector;
 import java.util.ArrayList;
@@ -64,6 +66,11 @@ public final class Lane implements Dataflow {
   }
 
   @Override
+  public RowCost costOf(RelationId input) {
+    return index.costOf(input);
+  }
+
+  @Override
   public void ingest(RelationId source, Batch events, Predicate<RelationId> views) {
     audience.tuneIn(schedule.routesFrom(new Edge.Events(source)), views);
     audience.publish(events);
@@ -80,7 +87,8 @@ public final class Lane implements Dataflow {
   public void runStage(
       int stage, int shard, List<byte[]> parcels, ShardWriter state, EpochContext epoch) {
     wiring.enterStage(state);
-    wiring.inbox.open(parcels);
+    wiring.limits.accounts().enter(epoch.number(), stage);
+    open(parcels);
     due.clear();
     index.addPending(stage, shard, epoch, due);
     wiring.inbox.forEachReceivedChannel(channel -> due.set(index.taskOf(channel)));
@@ -93,15 +101,27 @@ public final class Lane implements Dataflow {
     for (int number = due.nextSetBit(0); number >= 0; number = due.nextSetBit(number + 1)) {
       Schedule.Task task = schedule.tasks().get(number);
       running = task;
+      HeapGuard.chargeTo(wiring.accountOf(task.view()));
       try {
         unfinished.set(number, visit(task, shard, state, epoch));
       } catch (RuntimeException | StackOverflowError e) {
         throw ViewFailure.blaming(task.view(), e);
+      } finally {
+        HeapGuard.chargeTo(null);
       }
     }
     index.visited(stage, shard, epoch, unfinished);
     running = null;
     wiring.inbox.clear();
+  }
+
+  private void open(List<byte[]> parcels) {
+    try {
+      wiring.inbox.open(parcels);
+    } catch (HeapGuard.Exhausted e) {
+      int task = index.taskOf(wiring.inbox.fullestChannel(parcels));
+      throw ViewFailure.blaming(schedule.tasks().get(task).view(), e);
+    }
   }
 
   /**

@@ -4,6 +4,8 @@ import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Dataflow.Phase;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.graph.ViewGraph;
+import io.tidemark.dataflow.pipeline.RowCost;
+import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ScanOrder;
 import io.tidemark.storage.ShardWriter;
@@ -63,7 +65,14 @@ record Loader(
   }
 
   private void load(RelationId view, StoredRows rows, byte @Nullable [] after) {
-    byte[] last = rows.load(state, after, wiring.limits.loadBytes(), audienceOf(view));
+    RowCost cost = Route.costOf(routes.stream().filter(route -> route.view().equals(view)));
+    FanOutBudget budget = wiring.limits.fanOut();
+    // All shards and all building views share the stage's budget.
+    long maxBytes = Math.min(wiring.limits.loadBytes(), budget.available(view));
+    budget.spend(view, maxBytes);
+    StoredRows.Part part = rows.load(state, after, maxBytes, cost, audienceOf(view));
+    budget.spend(view, part.bytes() - maxBytes);
+    byte[] last = part.last();
     if (after == null && last == null) {
       return;
     }

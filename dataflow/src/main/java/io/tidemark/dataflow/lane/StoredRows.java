@@ -3,6 +3,7 @@ package io.tidemark.dataflow.lane;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
@@ -15,9 +16,12 @@ import org.jspecify.annotations.Nullable;
 /** Reads a table of a shard, for a view that is building or a top-N that has run short. */
 record StoredRows(TableId table, RowReader reader) {
   private static final int MAX_PAGE_ROWS = 1024;
-  private static final int FIRST_PAGE_ROWS = 32;
+  private static final int FIRST_PAGE_ROWS = 4;
   private static final int PAGE_BYTES = 256 << 10;
   private static final int TYPICAL_ROW_BYTES = 64;
+
+  /** A cost is the worst case, and the limits on a part leave room for this multiple of them. */
+  private static final int HARMLESS_GROWTH = 3;
 
   static StoredRows of(StoredLayout layout) {
     return new StoredRows(
@@ -25,26 +29,36 @@ record StoredRows(TableId table, RowReader reader) {
   }
 
   /**
-   * Publishes about so many bytes of the rows after a key, those that hold errors too.
+   * Some of the rows.
    *
-   * @return the key to go on after, or null at the end
+   * @param last the key to go on after, or null at the end
+   * @param bytes what they cost
    */
-  byte @Nullable [] load(
-      ShardReader state, byte @Nullable [] after, long maxBytes, Audience audience) {
+  record Part(byte @Nullable [] last, long bytes) {}
+
+  /** Publishes the rows after a key that cost about so many bytes, those that hold errors too. */
+  Part load(
+      ShardReader state, byte @Nullable [] after, long maxBytes, RowCost cost, Audience audience) {
     return forEachPage(
-        state, after, maxBytes, (keys, values) -> audience.publish(reader, keys, values));
+        state, after, maxBytes, cost, (keys, values) -> audience.publish(reader, keys, values));
   }
 
   /** Hands over the rows that hold no error. */
   void scan(ShardReader state, Consumer<Batch> rows) {
-    forEachPage(
-        state, null, Long.MAX_VALUE, (keys, values) -> rows.accept(reader.read(keys, values)));
+    var _ =
+        forEachPage(
+            state,
+            null,
+            Long.MAX_VALUE,
+            RowCost.NONE,
+            (keys, values) -> rows.accept(reader.read(keys, values)));
   }
 
-  private byte @Nullable [] forEachPage(
+  private Part forEachPage(
       ShardReader state,
       byte @Nullable [] from,
       long maxBytes,
+      RowCost cost,
       BiConsumer<BytesVector, BytesVector> pages) {
     BytesVector keys = new BytesVector();
     BytesVector values = new BytesVector();
@@ -56,12 +70,18 @@ record StoredRows(TableId table, RowReader reader) {
       values.clear();
       int count = state.scan(table, KeyRange.ALL, after, pageRows, keys, values);
       pages.accept(keys, values);
-      long pageBytes = reader.bytesOf(keys, values);
+      long storedBytes = reader.bytesOf(keys, values);
+      // A stored entry may be a chunk of many rows.
+      long rows = Math.max(count, storedBytes / TYPICAL_ROW_BYTES);
+      long pageBytes = Math.max(storedBytes, cost.of(rows, storedBytes) / HARMLESS_GROWTH);
       bytes += pageBytes;
       after = count == pageRows ? keys.bytes(count - 1) : null;
       pageRows =
-          Math.clamp(Math.min(maxBytes, PAGE_BYTES) * count / (pageBytes + 1), 1, MAX_PAGE_ROWS);
+          Math.clamp(
+              Math.min(maxBytes, PAGE_BYTES) * count / (pageBytes + 1),
+              1,
+              Math.min(MAX_PAGE_ROWS, 8 * pageRows));
     } while (after != null && bytes < maxBytes);
-    return after;
+    return new Part(after, bytes);
   }
 }

@@ -4,8 +4,11 @@ import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.graph.Schedule;
+import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,7 @@ public final class TaskIndex {
   private final AtomicReferenceArray<@Nullable Visit> visits;
 
   private volatile @Nullable Backfilling backfilling;
+  private final Map<RelationId, RowCost> costs = new ConcurrentHashMap<>();
 
   /** The last run of a stage in a shard, and the tasks that it left with work. */
   private record Visit(long epoch, BitSet unfinished) {}
@@ -55,6 +59,15 @@ public final class TaskIndex {
         restless[route.task().stage()].set(route.task().number());
       }
     }
+  }
+
+  RowCost costOf(RelationId input) {
+    return costs.computeIfAbsent(
+        input,
+        _ ->
+            Route.costOf(
+                Stream.of(new Edge.Events(input), new Edge.Stored(input))
+                    .flatMap(origin -> schedule.routesFrom(origin).stream())));
   }
 
   int taskOf(int channel) {

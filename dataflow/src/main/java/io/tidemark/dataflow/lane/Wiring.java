@@ -22,6 +22,7 @@ import io.tidemark.plan.SortKey;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
+import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.codec.Field;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ final class Wiring {
   private final Rack<Unloader> unloaders;
   private final List<Rack<?>> racks;
   private int flushes;
+  private long grownBytes;
   private boolean inStage;
 
   /** The shard that the lane works on, or last worked on. */
@@ -95,6 +97,11 @@ final class Wiring {
     }
   }
 
+  /** Events and writes are admitted to fit their epoch, so only each batch of them is guarded. */
+  HeapGuard.Account accountOf(RelationId view) {
+    return inStage ? limits.accounts().of(view) : new HeapGuard.Account();
+  }
+
   NodeRunner runner(Schedule.Task task, int rows) {
     return runners.take(task.number(), rows);
   }
@@ -128,7 +135,19 @@ final class Wiring {
 
   /** Lets go of the parts that the budget does not cover. */
   void settle() {
-    racks.forEach(Rack::settle);
+    long grown = HeapGuard.takeGrownBytes();
+    if (grown > 0 && !limits.growth().tryTake(grown)) {
+      dropAllParts();
+    } else {
+      grownBytes += grown;
+      racks.forEach(Rack::settle);
+    }
+  }
+
+  private void dropAllParts() {
+    racks.forEach(Rack::clear);
+    limits.growth().giveBack(grownBytes);
+    grownBytes = 0;
   }
 
   long pendingBytes() {
@@ -148,7 +167,7 @@ final class Wiring {
     List<Dataflow.Parcel> parcels = new ArrayList<>();
     outboxesByStage.values().forEach(outbox -> outbox.drainTo(parcels));
     if (++flushes % FLUSHES_PER_LIFE == 0) {
-      racks.forEach(Rack::clear);
+      dropAllParts();
       outboxesByStage.clear();
       inbox.releaseMemory();
     }

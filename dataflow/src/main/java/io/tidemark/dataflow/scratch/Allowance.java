@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.scratch;
 
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 
 /**
@@ -13,6 +14,9 @@ public final class Allowance {
 
   /** Output within this multiple of the input is bounded as the input is, and needs no budget. */
   private static final int FREE_GROWTH = 8;
+
+  /** Many times a large input would not fit the heap. */
+  private static final long MAX_FREE_GROWTH_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   /** How many times its bytes a row costs that also enters or leaves an ordered table. */
   public static final int ORDERED_ROW_COST = 4;
@@ -45,11 +49,13 @@ public final class Allowance {
   }
 
   public void countInput(long bytes) {
-    freeBytes += FREE_GROWTH * bytes;
+    long room = HeapGuard.isCrowded() ? 0 : MAX_FREE_GROWTH_BYTES;
+    freeBytes += Math.min(FREE_GROWTH * bytes, 2 * bytes + room);
   }
 
   public long available() {
-    return freeBytes + Math.clamp(turnBytes, 0, budget.available(view));
+    return freeBytes
+        + (HeapGuard.isCrowded() ? 0 : Math.clamp(turnBytes, 0, budget.available(view)));
   }
 
   public boolean isLeft() {

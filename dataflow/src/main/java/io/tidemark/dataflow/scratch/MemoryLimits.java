@@ -3,14 +3,29 @@ package io.tidemark.dataflow.scratch;
 /**
  * What bounds the heap that the lanes of one plan use.
  *
+ * @param growth covers the arrays that have grown far beyond what {@code scratch} estimates
  * @param loadBytes about how much a building view loads from one table of one shard in an epoch
  */
-public record MemoryLimits(ScratchBudget scratch, FanOutBudget fanOut, long loadBytes) {
+public record MemoryLimits(
+    ScratchBudget scratch,
+    FanOutBudget fanOut,
+    long loadBytes,
+    ScratchBudget growth,
+    ViewAccounts accounts) {
   /** More would make an epoch last for seconds, since three copies may store each row. */
   private static final long FAN_OUT_BYTES_PER_CORE = 6 << 20;
 
   /** With less, a few dozen small joins that change together would already have to wait. */
   private static final long MIN_FAN_OUT_BYTES = 32 << 20;
+
+  public MemoryLimits(ScratchBudget scratch, FanOutBudget fanOut, long loadBytes) {
+    this(
+        scratch,
+        fanOut,
+        loadBytes,
+        new ScratchBudget(Runtime.getRuntime().maxMemory() / 12),
+        new ViewAccounts());
+  }
 
   public static MemoryLimits ofThisProcess() {
     long heap = Runtime.getRuntime().maxMemory();

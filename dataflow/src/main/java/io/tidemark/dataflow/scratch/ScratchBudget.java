@@ -10,11 +10,11 @@ public final class ScratchBudget {
     freeBytes = new AtomicLong(bytes);
   }
 
-  boolean tryTake(long bytes) {
+  public boolean tryTake(long bytes) {
     return freeBytes.getAndUpdate(free -> free < bytes ? free : free - bytes) >= bytes;
   }
 
-  void giveBack(long bytes) {
+  public void giveBack(long bytes) {
     freeBytes.addAndGet(bytes);
   }
 }

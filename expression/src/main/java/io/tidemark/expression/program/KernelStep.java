@@ -11,7 +11,8 @@ import java.util.List;
 /** Applies a function to its arguments. */
 final class KernelStep extends Step {
 
-  private static final int MAX_STRICT_BYTES = 64 << 20;
+  private static final int MAX_STRICT_BYTES =
+      (int) Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   private final Kernel kernel;
   private final boolean strict;
@@ -66,6 +67,10 @@ final class KernelStep extends Step {
   /** Finds the rows that fail. This keeps error handling out of the kernels' loops. */
   private void applySingly(Program program, int[] rows, int count) {
     int[] one = new int[1];
+    if (result instanceof BytesVector strings) {
+      // All that the failed attempt has written is written again.
+      strings.used = 0;
+    }
     for (int i = 0; i < count; i++) {
       one[0] = rows[i];
       try {

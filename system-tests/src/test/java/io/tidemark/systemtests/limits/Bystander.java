@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.testkit.LocalCluster;
+import io.tidemark.testkit.NodeLogs;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -72,8 +73,16 @@ final class Bystander implements AutoCloseable {
   /** Checks that no node has died and the view has not stalled since the last check. */
   void assertUnharmed(String input) throws InterruptedException {
     assertNotStalled(input);
-    assertThat(cluster.status())
-        .allMatch(node -> node.pid().isPresent(), "is alive after " + input);
+    assertAlive(input);
+  }
+
+  /** The log is part of the failure, since a test's output is not always kept. */
+  private void assertAlive(String input) {
+    for (LocalCluster.Member node : cluster.status()) {
+      assertThat(node.pid())
+          .as(() -> "%s after %s%n%s".formatted(node.name(), input, NodeLogs.endOf(node.logFile())))
+          .isPresent();
+    }
   }
 
   void assertNotStalled(String input) throws InterruptedException {
@@ -82,6 +91,9 @@ final class Bystander implements AutoCloseable {
     }
     Duration longest = Duration.ofNanos(longestNanos.getAndSet(0));
     System.out.printf("%s: the bystander waited at most %d ms%n", input, longest.toMillis());
+    if (failure != null || longest.compareTo(STALL) >= 0) {
+      assertAlive(input);
+    }
     assertThat((Throwable) failure).as(input).isNull();
     assertThat(longest).as(input).isLessThan(STALL);
   }

@@ -26,6 +26,7 @@ public final class Rehearsal {
   private static final Duration PAUSE = Duration.ofMillis(20);
   private static final int ENOUGH_EVENTS = 500_000;
   private static final int EVENTS_PER_STEP = 8192;
+  private static final int BYTES_PER_STEP = 4 << 20;
 
   /** Once its readers have been open this long, sources that give nothing are taken to be idle. */
   private static final int IDLE_STEPS = 50;
@@ -60,7 +61,7 @@ public final class Rehearsal {
   }
 
   private void step(Program program, Dataflow.EpochContext epoch) {
-    int read = intake.poll(program.forSources(0), EVENTS_PER_STEP);
+    int read = intake.poll(program.forSources(0), EVENTS_PER_STEP, BYTES_PER_STEP);
     events += read;
     idleSteps = read == 0 ? idleSteps + 1 : 0;
     List<Dataflow.Parcel> parcels = new ArrayList<>(program.forSources(0).flush().parcels());

@@ -30,6 +30,7 @@ final class SourcePump {
   private static final Duration RESTING_POLL = Duration.ofMillis(60);
 
   private static final long FLUSH_BYTES = 4 << 20;
+  private static final long LEAST_POLL_BYTES = 64 << 10;
 
   /**
    * An epoch's rows take about three times their bytes in each of three copies, and cannot be
@@ -157,8 +158,11 @@ final class SourcePump {
     Dataflow dataflow = epoch.program.forSources(index);
     int read = 0;
     boolean polled;
+    int busyEvents;
     try {
-      read = read(intake, epoch, dataflow);
+      long usedBytes = flushedBytes + dataflow.pendingBytes();
+      busyEvents = Math.min(BUSY_EVENTS, intake.smallestBatch(dataflow, roomAfter(usedBytes)));
+      read = read(intake, epoch, dataflow, usedBytes);
     } finally {
       polled = lane.intake().leave(read);
     }
@@ -167,7 +171,7 @@ final class SourcePump {
       Dataflow.Output output = dataflow.flush();
       context.tenure().onControlLoop(() -> listener.produced(epoch, output));
     }
-    if (read >= (polled ? BUSY_EVENTS : 1)) {
+    if (read >= (polled ? busyEvents : 1)) {
       wake();
     } else if (polled && !timerSet && (index == 0 || !epoch.resting)) {
       timerSet = true;
@@ -180,11 +184,10 @@ final class SourcePump {
     }
   }
 
-  private int read(Intake intake, Epoch epoch, Dataflow dataflow) {
-    long bytes = flushedBytes + dataflow.pendingBytes();
+  private int read(Intake intake, Epoch epoch, Dataflow dataflow, long bytes) {
     int live =
         bytes <= maxEpochBytes && events < epoch.plan.eventBudget()
-            ? intake.poll(dataflow, epoch.plan.eventBudget() - events)
+            ? intake.poll(dataflow, epoch.plan.eventBudget() - events, roomAfter(bytes))
             : 0;
     events += live;
     if (live > 0 && epoch.resting) {
@@ -192,7 +195,13 @@ final class SourcePump {
       context.tenure().onControlLoop(context.statusChanged());
     }
     // Half of the room is kept for live events, which come all through the epoch.
-    return live + (bytes <= maxEpochBytes / 2 ? intake.pollReplays(dataflow) : 0);
+    return live
+        + (bytes <= maxEpochBytes / 2 ? intake.pollReplays(dataflow, roomAfter(bytes) / 2) : 0);
+  }
+
+  /** The last polls of an epoch may pass its room by a little, or they would get ever smaller. */
+  private long roomAfter(long usedBytes) {
+    return Math.max(maxEpochBytes - usedBytes, Math.max(maxEpochBytes / 4, LEAST_POLL_BYTES));
   }
 
   private void onTimer() {

@@ -14,13 +14,25 @@ import java.util.function.Predicate;
  * Hands a reader's events to some of the views.
  *
  * @param recordsRejections false for a replay, whose bad events the live reader has recorded
+ * @param roomBytes how much the views may make of one poll's events
  */
 record Ingestion(
     Dataflow dataflow,
     Relation.Source source,
     Predicate<RelationId> views,
-    boolean recordsRejections)
+    boolean recordsRejections,
+    long roomBytes)
     implements SourceReader.Sink {
+  /** Returns how many of the events that are wanted certainly fit the room. */
+  int maxEvents(long wanted) {
+    return (int) Math.min(wanted, dataflow.costOf(source.id()).rowsIn(roomBytes));
+  }
+
+  @Override
+  public int maxBytes() {
+    return dataflow.costOf(source.id()).bytesIn(roomBytes);
+  }
+
   @Override
   public void events(Batch events) {
     dataflow.ingest(source.id(), events, views);

@@ -78,14 +78,18 @@ public final class Intake {
   /**
    * Reads a batch, of no more than the budget, from each source for the live views, and returns the
    * number of events.
+   *
+   * @param roomBytes how much the views may make of them, whatever they contain
    */
-  public int poll(Dataflow dataflow, int budget) {
+  public int poll(Dataflow dataflow, int budget, long roomBytes) {
+    long share = shareOf(roomBytes);
     int batch = Math.min(BATCH_EVENTS, budget);
     int events = 0;
     for (SourceIntake source : sources.values()) {
       SourceIntake oldest = oldestBeside(source);
-      int read = oldest.pollLive(batch, dataflow);
-      events += read == 0 && !oldest.equals(source) ? source.pollLive(batch, dataflow) : read;
+      int read = oldest.pollLive(batch, share, dataflow);
+      events +=
+          read == 0 && !oldest.equals(source) ? source.pollLive(batch, share, dataflow) : read;
       TimeSlice.check();
     }
     return events;
@@ -108,12 +112,27 @@ public final class Intake {
    * Reads a batch of history for each new view that has budget left, and returns the number of
    * events.
    */
-  public int pollReplays(Dataflow dataflow) {
+  public int pollReplays(Dataflow dataflow, long roomBytes) {
     int events = 0;
     for (SourceIntake source : sources.values()) {
-      events += source.pollReplays(SourceIntake.REPLAYED_PER_LIVE * BATCH_EVENTS, dataflow);
+      events +=
+          source.pollReplays(
+              SourceIntake.REPLAYED_PER_LIVE * BATCH_EVENTS, shareOf(roomBytes), dataflow);
     }
     return events;
+  }
+
+  /** Returns how many events the smallest of the batches that fill some room has. */
+  public int smallestBatch(Dataflow dataflow, long roomBytes) {
+    int events = BATCH_EVENTS;
+    for (RelationId source : sources.keySet()) {
+      events = Math.min(events, dataflow.costOf(source).rowsIn(shareOf(roomBytes)));
+    }
+    return events;
+  }
+
+  private long shareOf(long roomBytes) {
+    return roomBytes / Math.max(1, sources.size());
   }
 
   /** See {@link SourceReader#aimAt}. */

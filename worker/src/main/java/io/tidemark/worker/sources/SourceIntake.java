@@ -131,18 +131,18 @@ final class SourceIntake implements AutoCloseable {
   }
 
   /** Reads a batch for the live views, and returns its size. */
-  int pollLive(int maxEvents, Dataflow dataflow) {
+  int pollLive(int maxEvents, long roomBytes, Dataflow dataflow) {
     Ingestion sink;
     synchronized (this) {
       if (!reading || isHeldForMeeting()) {
         return 0;
       }
       livePolls++;
-      sink = new Ingestion(dataflow, source, liveViews::contains, true);
+      sink = new Ingestion(dataflow, source, liveViews::contains, true, roomBytes);
     }
     int events = 0;
     try {
-      events = live.poll(maxEvents, horizonMillis, sink);
+      events = live.poll(sink.maxEvents(maxEvents), horizonMillis, sink);
       return events;
     } finally {
       endLivePoll(events);
@@ -155,7 +155,7 @@ final class SourceIntake implements AutoCloseable {
   }
 
   /** Reads a batch for each view that replays history, and returns the total size. */
-  int pollReplays(int maxEvents, Dataflow dataflow) {
+  int pollReplays(int maxEvents, long roomBytes, Dataflow dataflow) {
     int events = 0;
     for (RelationId view : replayingViews()) {
       Cursor replay;
@@ -168,8 +168,9 @@ final class SourceIntake implements AutoCloseable {
         }
         replay.limit(live.positions());
       }
-      Ingestion sink = new Ingestion(dataflow, source, view::equals, false);
-      int read = replay.poll((int) Math.min(maxEvents, allowance), SourceReader.UNLIMITED, sink);
+      Ingestion sink = new Ingestion(dataflow, source, view::equals, false, roomBytes);
+      int read =
+          replay.poll(sink.maxEvents(Math.min(maxEvents, allowance)), SourceReader.UNLIMITED, sink);
       synchronized (this) {
         allowances.computeIfPresent(view, (_, left) -> left - read);
         joinLevelReplays();
