@@ -1,5 +1,8 @@
 package io.tidemark.client;
 
+import io.tidemark.types.RelationId;
+import java.util.Map;
+import java.util.function.Function;
 import io.tidemark.plan.SessionOrder;
 import io.tidemark.plan.SessionRow;
 import io.tidemark.plan.Statement;
@@ -83,6 +86,16 @@ public interface Cluster {
    * @param cancel complete it to stop the statement. The result still tells what became of it.
    */
   CompletableFuture<Void> execute(Statement.Ddl ddl, CompletableFuture<?> cancel);
+
+  /**
+   * Commits a transaction's DDL and its writes together, as {@link #execute} and {@link #write} do.
+   *
+   * @param writes makes their request, given the real id for each provisional one
+   */
+  CompletableFuture<Void> commit(
+      Statement.Steps ddl,
+      Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> writes,
+      CompletableFuture<?> cancel);
 
   /**
    * Runs a request through {@code ShardRequests.write} exactly once, and completes with its result

@@ -1,5 +1,12 @@
 package io.tidemark.client;
 
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatalogChanges;
+import io.tidemark.plan.Build;
+import io.tidemark.types.RelationId;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -64,6 +71,10 @@ public final class ClusterClient implements Cluster {
       new Outcome.Failed(
           SqlState.STATEMENT_COMPLETION_UNKNOWN,
           "the source is recorded but cannot be reached; it will start where its topic ends once it can be");
+  private static final Outcome.Failed GIVEN_UP =
+      new Outcome.Failed(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the transaction was given up before its writes were sent, and had no effect");
   private static final Outcome.Failed NO_LEADER =
       new Outcome.Failed(SqlState.CANNOT_CONNECT_NOW, "no leading coordinator answers");
 
@@ -208,14 +219,64 @@ public final class ClusterClient implements Cluster {
 
   @Override
   public CompletableFuture<Void> execute(Statement.Ddl ddl, CompletableFuture<?> cancel) {
+    return apply(ddl, cancel, NOT_YET_COMMITTED).thenCompose(_ -> awaitStarts(ddl));
+  }
+
+  @Override
+  public CompletableFuture<Void> commit(
+      Statement.Steps ddl,
+      Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> request,
+      CompletableFuture<?> cancel) {
+    CompletableFuture<Boolean> abandon = new CompletableFuture<>();
+    return apply(ddl, CompletableFuture.anyOf(cancel, abandon), GIVEN_UP)
+        .exceptionally(failure -> {
+          // Without the writes nothing takes effect, so the outcome is known.
+          throw stateOf(failure) == SqlState.STATEMENT_COMPLETION_UNKNOWN
+              ? GIVEN_UP.toException()
+              : new CompletionException(failure.getCause());
+        })
+        .thenCompose(_ -> {
+          Build build = buildOf(ddl, newest()).orElseThrow(GIVEN_UP::toException);
+          return request
+              .apply(requireNonNull(build.transaction()).ids())
+              .thenCompose(bytes -> write(bytes, build.id()));
+        })
+        .exceptionallyCompose(failure -> {
+          abandon.complete(true);
+          // A client that tries again at once must not find this attempt in its way.
+          CompletableFuture<Void> gone =
+              stateOf(failure) == SqlState.CANNOT_CONNECT_NOW
+                      || stateOf(failure) == SqlState.STATEMENT_COMPLETION_UNKNOWN
+                  ? CompletableFuture.completedFuture(null)
+                  : visibility.await(snapshot -> buildOf(ddl, snapshot).isEmpty(), GIVEN_UP);
+          return gone.handle((_, _) -> failure).thenCompose(CompletableFuture::failedFuture);
+        })
+        .thenCompose(_ -> awaitStarts(ddl));
+  }
+
+  private static @Nullable SqlState stateOf(Throwable failure) {
+    return failure.getCause() instanceof SqlException error ? error.state() : null;
+  }
+
+  private static Optional<Build> buildOf(Statement.Steps ddl, Snapshot snapshot) {
+    return snapshot.catalog().builds().stream()
+        .filter(build -> build.transaction() != null && build.transaction().token() == ddl.token())
+        .findAny();
+  }
+
+  private CompletableFuture<Void> apply(
+      Statement.Ddl ddl, CompletableFuture<?> cancel, Outcome.Failed ifUnseen) {
     // A gateway that is cut off says so before it sends anything, while the outcome is still known.
     return confirmed(loop)
         .thenAccept(snapshot -> checkCompiles(ddl, snapshot))
         .thenCompose(_ -> define(ddl, cancel))
         .thenCompose(version ->
-            visibility.await(
-                snapshot -> snapshot.catalog().version() >= version, NOT_YET_COMMITTED))
-        .thenCompose(_ -> awaitStart(ddl));
+            visibility.await(snapshot -> snapshot.catalog().version() >= version, ifUnseen));
+  }
+
+  private CompletableFuture<Void> awaitStarts(Statement.Ddl ddl) {
+    return CompletableFuture.allOf(
+        ddl.parts().stream().map(this::awaitStart).toArray(CompletableFuture<?>[]::new));
   }
 
   /** A source that starts at its log's end must not miss what is sent after its CREATE returns. */
@@ -244,6 +305,10 @@ public final class ClusterClient implements Cluster {
 
   @Override
   public CompletableFuture<byte[]> write(byte[] request) {
+    return write(request, null);
+  }
+
+  private CompletableFuture<byte[]> write(byte[] request, @Nullable RelationId build) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     if (writeBytesInFlight.getAndAdd(request.length) > MAX_WRITE_BYTES_IN_FLIGHT) {
       result.completeExceptionally(
@@ -257,7 +322,7 @@ public final class ClusterClient implements Cluster {
                   (_, failure) -> {
                     if (failure == null) {
                       writes.submit(
-                          new WriteSender(platform.network(), feed, request),
+                          new WriteSender(platform.network(), feed, request, build),
                           OUTCOME_UNKNOWN,
                           result);
                     } else {
@@ -355,18 +420,16 @@ public final class ClusterClient implements Cluster {
 
   /** Refuses views that workers could not run, before they reach the catalog. */
   private static void checkCompiles(Statement.Ddl ddl, Snapshot snapshot) {
-    List<Relation> added =
+    Catalog catalog = snapshot.catalog();
+    Catalog after =
         switch (ddl) {
-          case Statement.Create create -> List.of(create.relation());
-          case Statement.Replace replace -> replace.versions();
-          case Statement.Drop _,
-              Statement.PauseSource _,
-              Statement.ReconnectSource _,
-              Statement.ChangeUser _ ->
-              List.of();
+          case Statement.Create(Relation.View view, _, _) -> catalog.adding(view);
+          case Statement.Replace replace -> catalog.adding(replace.versions(), replace.replaced());
+          case Statement.Steps _ -> CatalogChanges.apply(catalog, ddl, snapshot.errors());
+          default -> catalog;
         };
-    if (added.stream().anyMatch(Relation.View.class::isInstance)) {
-      DataflowPlan.of(snapshot.catalog().adding(added, List.of()), snapshot.shardCount()).check();
+    if (after.builds().size() > catalog.builds().size()) {
+      DataflowPlan.of(after, snapshot.shardCount()).check();
     }
   }
 

@@ -50,6 +50,9 @@ final class SystemRows {
     epoch
         .sources()
         .forEach((source, progress) -> {
+          if (catalog.get(source).building()) {
+            return;
+          }
           String name = catalog.get(source).name();
           for (int partition = 0; partition < progress.offsets().length; partition++) {
             rows.add(row(name, partition, progress.offsets()[partition]));

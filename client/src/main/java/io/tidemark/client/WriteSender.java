@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.types.RelationId;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.RequestId;
@@ -21,11 +22,13 @@ final class WriteSender implements Consumer<RequestId> {
   private final Network network;
   private final EpochFeed feed;
   private final byte[] request;
+  private final @Nullable RelationId build;
   private @Nullable NodeId receiver;
   private long generation;
   private boolean withdrawn;
 
-  WriteSender(Network network, EpochFeed feed, byte[] request) {
+  WriteSender(Network network, EpochFeed feed, byte[] request, @Nullable RelationId build) {
+    this.build = build;
     this.network = network;
     this.feed = feed;
     this.request = request;
@@ -44,6 +47,6 @@ final class WriteSender implements Consumer<RequestId> {
     network.send(
         receiver,
         Channel.REQUEST,
-        withdrawn ? ShardRequest.Write.withdrawal(id) : new ShardRequest.Write(id, request));
+        withdrawn ? ShardRequest.Write.withdrawal(id) : new ShardRequest.Write(id, request, build));
   }
 }

@@ -16,9 +16,9 @@ record Announcement(
   static Announcement of(ClusterState state) {
     History history = state.history();
     return new Announcement(
-        history.latest(),
+        history.served(),
         history.pinnedEpochs(),
-        history.catalogOf(history.latest()),
+        history.catalogOf(history.served()),
         state.placements());
   }
 

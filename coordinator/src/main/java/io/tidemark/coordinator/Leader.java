@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.types.RelationId;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.epochs.BuildMeter;
@@ -88,6 +89,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final long author;
   private final long startedNanos;
   private final PinTimers pinTimers;
+  private final WriteTimers writeTimers;
   private final ViewFailures viewFailures;
 
   private Phase phase = new Recovering("this coordinator has taken the lead");
@@ -109,6 +111,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     this.platform = platform;
     this.clock = platform.clock();
     pinTimers = new PinTimers(clock);
+    writeTimers = new WriteTimers(clock);
     viewFailures = new ViewFailures(clock);
     this.log = log;
     this.state = state;
@@ -218,6 +221,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       steward.succession().prefer(watch.betterPlaced());
       supervise();
       expirePins();
+      writeTimers.lapsed(state, gateways::isHeard).forEach(this::append);
       resumptions.step();
     }
     switch (phase) {
@@ -270,12 +274,12 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   }
 
   @Override
-  public void commit(Stamp predecessor, CommittedEpoch epoch) {
+  public void commit(Stamp predecessor, CommittedEpoch epoch, List<RelationId> written) {
     History history = state.history();
     // A new leader first gives the gateways time to renew their leases.
     boolean informed = clock.nanos() - startedNanos > Workers.SILENCE.toNanos();
     long floor = informed ? gateways.floor(history.latest().epoch()) : history.floor();
-    append(new LogRecord.Commit(predecessor, epoch, floor, gateways.holds(history)));
+    append(new LogRecord.Commit(predecessor, epoch, floor, gateways.holds(history), written));
     proposed = epoch.stamp();
     meter.observe();
     stalls.committed(driver().orElseThrow().overdueNanos(), tempo());

@@ -1,5 +1,6 @@
 package io.tidemark.fuzz;
 
+import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.client.Cluster;
@@ -128,6 +129,17 @@ final class FixedCluster implements Cluster, Snapshot {
   @Override
   public CompletableFuture<Void> execute(Statement.Ddl ddl, CompletableFuture<?> cancel) {
     return CompletableFuture.allOf();
+  }
+
+  @Override
+  public CompletableFuture<Void> commit(
+      Statement.Steps steps,
+      Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> request,
+      CompletableFuture<?> cancel) {
+    return execute(steps, cancel)
+        .thenCompose(_ -> request.apply(Map.of()))
+        .thenCompose(this::write)
+        .thenAccept(_ -> {});
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import java.util.function.Function;
 import io.tidemark.client.Cluster;
 import io.tidemark.client.Pressure;
 import io.tidemark.client.Snapshot;
@@ -119,6 +120,17 @@ final class FakeCluster implements Cluster {
     ddl.add(statement);
     cancels.add(cancel);
     return changeOutcome;
+  }
+
+  @Override
+  public CompletableFuture<Void> commit(
+      Statement.Steps steps,
+      Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> request,
+      CompletableFuture<?> cancel) {
+    return execute(steps, cancel)
+        .thenCompose(_ -> request.apply(Map.of()))
+        .thenCompose(this::write)
+        .thenAccept(_ -> {});
   }
 
   @Override

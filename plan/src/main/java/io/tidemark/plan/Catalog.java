@@ -139,7 +139,7 @@ public record Catalog(
       ids.put(relation.id(), new RelationId(nextId + ids.size()));
       all.add(relation.renumbered(id -> ids.getOrDefault(id, id)).withBuilding(true));
     }
-    Build build = new Build(List.copyOf(ids.values()), replaces, discards);
+    Build build = new Build(List.copyOf(ids.values()), replaces, discards, null);
     Catalog added =
         new Catalog(
             version + 1,
@@ -166,6 +166,16 @@ public record Catalog(
         builds.stream().filter(other -> !other.equals(build)).toList(),
         users,
         suspendedExcept(build.replaces()));
+  }
+
+  /** Returns the catalog with other relations and builds, and another id for the next relation. */
+  Catalog with(int otherNextId, List<Relation> relations, List<Build> otherBuilds) {
+    return new Catalog(version + 1, otherNextId, relations, otherBuilds, users, suspended);
+  }
+
+  /** Returns the same definitions under another version. */
+  public Catalog asVersion(long other) {
+    return new Catalog(other, nextId, userRelations, builds, users, suspended);
   }
 
   /** Returns the catalog without some relations, and without all that they are built with. */

@@ -21,6 +21,7 @@ public final class CatalogChanges {
    */
   public static Catalog apply(Catalog catalog, Statement.Ddl ddl, List<ViewError> errors) {
     return switch (ddl) {
+      case Statement.Steps steps -> Transactions.stage(catalog, steps, errors);
       case Statement.Create create -> create(catalog, create);
       case Statement.Replace replace -> replace(catalog, replace, errors);
       case Statement.Drop drop -> drop(catalog, drop);
@@ -30,10 +31,11 @@ public final class CatalogChanges {
     };
   }
 
-  /** Finds a relation even while it is building, since its name is taken and it can be dropped. */
+  /** Finds a relation even while it is building, since its name is taken and it can be dropped. Those of a transaction take their names only when that commits. */
   private static Optional<Relation> named(Catalog catalog, String name) {
     // A published relation comes before the one that is to replace it.
-    return catalog.relations().filter(relation -> relation.name().equals(name)).findFirst();
+    return catalog.relations().filter(relation -> relation.name().equals(name))
+.filter(relation -> catalog.buildOf(relation.id()).map(Build::transaction).isEmpty()).findFirst();
   }
 
   private static Catalog create(Catalog catalog, Statement.Create create) {

@@ -39,7 +39,7 @@ public sealed interface Relation {
   /** Returns the relation with other ids, for itself and for what it depends on. */
   Relation renumbered(UnaryOperator<RelationId> ids);
 
-  /** Returns the relation hidden or published. Those that are never built stay as they are. */
+  /** Returns the relation hidden or published. A virtual one stays as it is. */
   default Relation withBuilding(boolean hidden) {
     return this;
   }
@@ -56,7 +56,8 @@ public sealed interface Relation {
       List<Integer> primaryKey,
       Map<String, String> options,
       boolean paused,
-      SourceGaps gaps)
+      SourceGaps gaps,
+      boolean building)
       implements Relation {
     /** Makes a source that has skipped nothing. */
     public Source(
@@ -66,20 +67,25 @@ public sealed interface Relation {
         List<Integer> primaryKey,
         Map<String, String> options,
         boolean paused) {
-      this(id, name, columns, primaryKey, options, paused, SourceGaps.NONE);
+      this(id, name, columns, primaryKey, options, paused, SourceGaps.NONE, false);
     }
 
     @Override
     public Source renumbered(UnaryOperator<RelationId> ids) {
-      return new Source(ids.apply(id), name, columns, primaryKey, options, paused, gaps);
+      return new Source(ids.apply(id), name, columns, primaryKey, options, paused, gaps, building);
+    }
+
+    @Override
+    public Source withBuilding(boolean hidden) {
+      return new Source(id, name, columns, primaryKey, options, paused, gaps, hidden);
     }
 
     public Source with(Map<String, String> newOptions, boolean nowPaused) {
-      return new Source(id, name, columns, primaryKey, newOptions, nowPaused, gaps);
+      return new Source(id, name, columns, primaryKey, newOptions, nowPaused, gaps, building);
     }
 
     public Source skipping(SourceGaps more) {
-      return new Source(id, name, columns, primaryKey, options, paused, gaps.then(more));
+      return new Source(id, name, columns, primaryKey, options, paused, gaps.then(more), building);
     }
 
     /** Returns whether it begins wherever its log ends when it is first looked at. */
@@ -100,11 +106,21 @@ public sealed interface Relation {
       String name,
       List<Column> columns,
       List<Integer> primaryKey,
-      List<Integer> notNull)
+      List<Integer> notNull,
+      boolean building)
       implements Relation {
+    public Table(RelationId id, String name, List<Column> columns, List<Integer> primaryKey, List<Integer> notNull) {
+      this(id, name, columns, primaryKey, notNull, false);
+    }
+
+    @Override
+    public Table withBuilding(boolean hidden) {
+      return new Table(id, name, columns, primaryKey, notNull, hidden);
+    }
+
     @Override
     public Table renumbered(UnaryOperator<RelationId> ids) {
-      return new Table(ids.apply(id), name, columns, primaryKey, notNull);
+      return new Table(ids.apply(id), name, columns, primaryKey, notNull, building);
     }
   }
 

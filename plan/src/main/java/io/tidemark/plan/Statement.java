@@ -1,5 +1,6 @@
 package io.tidemark.plan;
 
+import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
@@ -28,10 +29,47 @@ public sealed interface Statement {
 
   /** A statement that changes the catalog. Coordinators check it again when they apply it. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-  sealed interface Ddl extends Statement {}
+  sealed interface Ddl extends Statement {
+    /** Returns the statement with other ids for the relations that it names by id. */
+    default Ddl renumbered(UnaryOperator<RelationId> ids) {
+      return this;
+    }
+
+    /** Returns the single statements that it consists of. */
+    default List<Ddl> parts() {
+      return List.of(this);
+    }
+  }
+
+  /**
+   * The DDL of one transaction, which takes effect in one change of the catalog or not at all.
+   *
+   * @param token tells the transaction from all others
+   * @param writes whether the transaction has writes too, whose success then decides it
+   */
+  record Steps(long token, List<Step> steps, boolean writes) implements Ddl {
+    @Override
+    public List<Ddl> parts() {
+      return steps.stream().map(Step::ddl).toList();
+    }
+  }
+
+  /**
+   * One statement of a transaction.
+   *
+   * @param firstId the provisional id of the first relation that it adds
+   * @param idCount how many it adds
+   * @param gaps those that a RESUME skips, which the leading coordinator fills in
+   */
+  record Step(Ddl ddl, int firstId, int idCount, @Nullable SourceGaps gaps) {}
 
   /** Adds a relation. Its id is a placeholder until a coordinator assigns one. */
-  record Create(Relation relation, boolean ifNotExists, boolean orReplace) implements Ddl {}
+  record Create(Relation relation, boolean ifNotExists, boolean orReplace) implements Ddl {
+    @Override
+    public Ddl renumbered(UnaryOperator<RelationId> ids) {
+      return new Create(relation.renumbered(ids), ifNotExists, orReplace);
+    }
+  }
 
   /**
    * Builds new versions of a view and of all that depends on it, and then switches to them at once.
@@ -43,7 +81,16 @@ public sealed interface Statement {
    */
   record Replace(
       List<Relation> versions, List<RelationId> replaced, boolean discards, boolean repeats)
-      implements Ddl {}
+      implements Ddl {
+    @Override
+    public Ddl renumbered(UnaryOperator<RelationId> ids) {
+      return new Replace(
+          versions.stream().map(version -> version.renumbered(ids)).toList(),
+          replaced.stream().map(ids).toList(),
+          discards,
+          repeats);
+    }
+  }
 
   /** What statements call a relation. */
   enum ObjectKind {
@@ -96,7 +143,12 @@ public sealed interface Statement {
   }
 
   /** ALTER SOURCE with SET. The source has all of its new options. */
-  record ReconnectSource(Relation.Source source) implements Ddl {}
+  record ReconnectSource(Relation.Source source) implements Ddl {
+    @Override
+    public Ddl renumbered(UnaryOperator<RelationId> ids) {
+      return new ReconnectSource(source.renumbered(ids));
+    }
+  }
 
   /** CREATE, ALTER or DROP USER. What is null stays as it is. */
   record ChangeUser(

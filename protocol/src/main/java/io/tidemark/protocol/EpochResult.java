@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  * What one worker did in an epoch that it has sealed.
  *
  * @param mostEvents the largest number of events that one of its lanes read
+ * @param written the builds whose transactions' writes have succeeded in it
  */
 public record EpochResult(
     long epoch,
     List<Reading> readings,
     List<ViewError> errors,
     int mostEvents,
-    boolean changedRows) {
+    boolean changedRows,
+    List<RelationId> written) {
   /**
    * Where one reader stood at the barrier.
    *

@@ -1,5 +1,7 @@
 package io.tidemark.protocol;
 
+import io.tidemark.types.RelationId;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.Stamp;
 import java.util.List;
@@ -20,11 +22,15 @@ public sealed interface ShardRequest {
   record Reads(long id, Stamp stamp, List<Integer> shards, List<byte[]> requests)
       implements ShardRequest {}
 
-  /** A transaction's writes, for the leader of the shard that holds users' tables. */
-  record Write(RequestId id, byte[] request) implements ShardRequest {
+  /**
+   * A transaction's writes, for the leader of the shard that holds users' tables.
+   *
+   * @param build has the transaction's DDL, if there is any
+   */
+  record Write(RequestId id, byte[] request, @Nullable RelationId build) implements ShardRequest {
     /** Asks for the outcome of a write that was sent before, and makes it fail if it has none. */
     public static Write withdrawal(RequestId id) {
-      return new Write(id, new byte[0]);
+      return new Write(id, new byte[0], null);
     }
 
     public boolean isWithdrawal() {

@@ -96,6 +96,7 @@ final class Bank {
           wiresSent.keySet().stream()
               .map(account -> balanceRow.apply(account) + " " + wiresSent.get(account)));
     }
+    rows.putAll(Migrations.expected(catalog));
     long version = Versions.in(catalog);
     Function<Long, String> worthRow = account -> account + " " + balances.get(account) * version;
     Function<Long, String> flowRow =

@@ -76,6 +76,7 @@ final class Clients {
     withSession(2000, this::readSomePin);
     withSession(3000, this::buildOrDropView);
     withSession(2500, this::replaceView);
+    withSession(2000, this::migrate);
     simulation.afterEveryStep(this::auditNewEpoch);
   }
 
@@ -223,14 +224,35 @@ final class Clients {
         QUERY_CANCELED);
   }
 
-  private void replaceView(Session session) {
+  private void migrate(Session session) {
+    referee.allowOnly(
+        referee
+            .migrations
+            .migrate(session, simulation.random().nextInt(4) == 0, perhapsCancel())
+            .exceptionallyCompose(failure ->
+                isRefusalForFullDisk(failure)
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(failure)),
+        CANNOT_CONNECT_NOW,
+        STATEMENT_COMPLETION_UNKNOWN,
+        QUERY_CANCELED,
+        SERIALIZATION_FAILURE,
+        DUPLICATE_TABLE,
+        SqlState.UNIQUE_VIOLATION);
+  }
+
+  private CompletableFuture<?> perhapsCancel() {
     CompletableFuture<Boolean> cancel = new CompletableFuture<>();
     if (simulation.random().nextInt(3) == 0) {
       simulation.schedule(
           Duration.ofMillis(simulation.random().nextInt(1500)), () -> cancel.complete(true));
     }
+    return cancel;
+  }
+
+  private void replaceView(Session session) {
     referee.allowOnly(
-        referee.versions.replace(session, cancel),
+        referee.versions.replace(session, perhapsCancel()),
         CANNOT_CONNECT_NOW,
         STATEMENT_COMPLETION_UNKNOWN,
         QUERY_CANCELED,

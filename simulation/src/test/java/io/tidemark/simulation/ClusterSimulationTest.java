@@ -58,12 +58,13 @@ class ClusterSimulationTest {
       throw failures.firstEntry().getValue();
     }
     System.out.printf(
-        "%d seeds: %d faults, %d epochs read in full, %d inserts confirmed, %d view versions served, %d changes of nodes%n",
+        "%d seeds: %d faults, %d epochs read in full, %d inserts confirmed, %d view versions served, %d transactions with DDL, %d changes of nodes%n",
         seeds,
         runs.stream().mapToInt(run -> run.faults().size()).sum(),
         runs.stream().mapToInt(Run.Summary::epochsChecked).sum(),
         runs.stream().mapToInt(Run.Summary::writesConfirmed).sum(),
         runs.stream().mapToInt(Run.Summary::versionsServed).sum(),
+        runs.stream().mapToInt(Run.Summary::stepsServed).sum(),
         runs.stream().mapToInt(Run.Summary::nodeChanges).sum());
     assertThat(runs).allSatisfy(run -> assertThat(run.epochsChecked()).isPositive());
   }

@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 /** Holds everything that clients are told against the promises. */
 final class Referee {
   final Versions versions = new Versions();
+  final Migrations migrations = new Migrations();
 
   private final Bank bank;
   private final Map<Long, Map<String, List<String>>> contentsByEpoch = new HashMap<>();
@@ -81,6 +82,7 @@ final class Referee {
   void read(Floor floor, Snapshot snapshot, Map<String, List<String>> results) {
     long epoch = snapshot.epoch();
     versions.served(snapshot);
+    migrations.served(snapshot);
     List<String> notes = results.get(Bank.NOTES);
     bank.expected(snapshot.catalog(), results.get(Bank.OFFSETS), notes)
         .forEach((query, rows) ->

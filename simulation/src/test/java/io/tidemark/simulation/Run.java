@@ -35,6 +35,7 @@ final class Run {
       int epochsChecked,
       int writesConfirmed,
       int versionsServed,
+      int stepsServed,
       int nodeChanges,
       List<String> faults,
       Duration took) {}
@@ -141,6 +142,7 @@ final class Run {
         referee.epochsChecked(),
         referee.notesConfirmed(),
         referee.versions.servedCount(),
+        referee.migrations.servedCount(),
         nemesis.changesDone(),
         nemesis.history(),
         simulation.now());

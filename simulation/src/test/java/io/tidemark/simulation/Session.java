@@ -1,5 +1,8 @@
 package io.tidemark.simulation;
 
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Transactions;
+import java.util.Optional;
 import io.tidemark.client.Cluster;
 import io.tidemark.client.Snapshot;
 import io.tidemark.plan.Statement;
@@ -73,6 +76,38 @@ final class Session {
   CompletableFuture<Void> define(String sql, CompletableFuture<?> cancel) {
     return latest()
         .thenCompose(snapshot -> cluster.execute((Statement.Ddl) bind(sql, snapshot), cancel));
+  }
+
+  /** Commits DDL and then inserts of constants as one transaction. */
+  CompletableFuture<Void> commit(
+      Snapshot snapshot, long token, List<String> ddl, List<String> inserts, CompletableFuture<?> cancel) {
+    Catalog catalog = snapshot.catalog();
+    List<Statement.Step> steps = new ArrayList<>();
+    for (String sql : ddl) {
+      Statement.Ddl statement = (Statement.Ddl) bind(sql, catalog);
+      Catalog after = Transactions.applyAtOnce(catalog, statement, List.of());
+      steps.add(new Statement.Step(statement, catalog.nextId(), after.nextId() - catalog.nextId(), null));
+      catalog = after;
+    }
+    Catalog defined = catalog;
+    Transaction writes = Transaction.begin(_ -> {});
+    Snapshot.Hold hold = snapshot.hold();
+    CompletableFuture<?> written = CompletableFuture.completedFuture(true);
+    for (String sql : inserts) {
+      written =
+          written.thenCompose(_ ->
+              writes.execute((Statement.Write) bind(sql, defined), defined, context(snapshot), loop));
+    }
+    return written
+        .whenComplete((_, _) -> hold.close())
+        .thenCompose(_ ->
+            cluster.commit(
+                new Statement.Steps(token, steps, true),
+                ids -> {
+                  writes.retarget(table -> Optional.of(ids.getOrDefault(table, table)));
+                  return CompletableFuture.completedFuture(writes.request());
+                },
+                cancel));
   }
 
   CompletableFuture<Long> write(String sql, long parameter) {
@@ -149,10 +184,14 @@ final class Session {
   }
 
   static Statement bind(String sql, Snapshot snapshot) {
+    return bind(sql, snapshot.catalog());
+  }
+
+  private static Statement bind(String sql, Catalog catalog) {
     List<SqlType> parameters = sql.contains("$1") ? List.of(SqlType.BIGINT) : List.of();
     return PARSED
         .computeIfAbsent(sql, text -> ParsedStatement.parseAll(text).getFirst())
-        .bind(snapshot.catalog(), parameters)
+        .bind(catalog, parameters)
         .statement();
   }
 

@@ -115,7 +115,7 @@ final class BuildStarts {
       return null;
     }
     String cause = String.join("; ", causes);
-    if (build.replaces().isEmpty()) {
+    if (lacking.stream().allMatch(view -> build.predecessorOf(view).isEmpty())) {
       return cause + "; create the view WITH (history = 'available') to use what is left";
     }
     String views =
@@ -128,9 +128,7 @@ final class BuildStarts {
 
   private void plan(Relation.View view) {
     Set<Count> counted =
-        build.replaces().isEmpty()
-            ? Set.of()
-            : countsOf(build.replaces().get(build.adds().indexOf(view.id())));
+        build.predecessorOf(view.id()).map(this::countsOf).orElse(Set.of());
     SortedMap<RelationId, long[]> own = new TreeMap<>();
     starts.put(view.id(), own);
     for (RelationId source : view.reads()) {
@@ -199,7 +197,7 @@ final class BuildStarts {
   }
 
   private boolean acceptsLoss(Relation.View view) {
-    return build.replaces().isEmpty()
+    return build.predecessorOf(view.id()).isEmpty()
         ? ViewOptions.acceptMissingHistory(view.options())
         : build.discards();
   }

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.types.RelationId;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
@@ -86,7 +87,7 @@ public final class EpochDriver {
   public interface Commits {
     CopyIndex copies();
 
-    void commit(Stamp predecessor, CommittedEpoch epoch);
+    void commit(Stamp predecessor, CommittedEpoch epoch, List<RelationId> written);
 
     void append(LogRecord record);
   }
@@ -433,7 +434,7 @@ public final class EpochDriver {
       next = next.beforeRest();
     }
     handOn(CutOffs.in(epoch.assignment.members(), epoch.results, proposed, watch));
-    commits.commit(proposed.stamp(), next);
+    commits.commit(proposed.stamp(), next, epoch.results.stream().flatMap(result -> result.written().stream()).toList());
     proposed = next;
     pacing.trailing(next.lagMillis(), tempo(), clock.nanos());
     proposedNanos = clock.nanos();

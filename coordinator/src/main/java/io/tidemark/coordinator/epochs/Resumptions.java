@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.ArrayList;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
@@ -40,7 +42,7 @@ public final class Resumptions {
 
   /** Takes a request if it is a RESUME, and returns whether it is. */
   public boolean take(LogRecord.Submitted request) {
-    if (resumeIn(request) == null) {
+    if (resumesIn(request).isEmpty()) {
       return false;
     }
     held.putIfAbsent(request, clock.wallMillis());
@@ -51,15 +53,49 @@ public final class Resumptions {
   /** Logs the requests that can be decided. */
   public void step() {
     for (LogRecord.Submitted request : List.copyOf(held.keySet())) {
-      LogRecord decision = decide(request, held.merge(request, clock.wallMillis(), Math::min));
+      LogRecord decision = decideAll(request, held.merge(request, clock.wallMillis(), Math::min));
       if (decision != null) {
         held.remove(request);
         log.accept(decision);
         SourceWatch.sourcesOf(state.history().newestCatalog()).stream()
-            .filter(source -> source.name().equals(requireNonNull(resumeIn(request)).name()))
+            .filter(source -> resumesIn(request).contains(source.name()))
             .forEach(source -> watch.endTrial(source.id()));
       }
     }
+  }
+
+  /** Decides each RESUME of a transaction as if it had come alone. */
+  private @Nullable LogRecord decideAll(LogRecord.Submitted request, long sinceMillis) {
+    if (!(request.command() instanceof Command.Define(Statement.Steps transaction))) {
+      return decide(request, sinceMillis);
+    }
+    List<Statement.Step> steps = new ArrayList<>();
+    for (Statement.Step step : transaction.steps()) {
+      LogRecord decision = decide(asking(request, step.ddl()), sinceMillis);
+      switch (decision) {
+        case LogRecord.Submitted _ -> steps.add(step);
+        case LogRecord.SkipGaps skip ->
+            steps.add(new Statement.Step(step.ddl(), step.firstId(), step.idCount(), skip.gaps()));
+        case null, default -> {
+          return decision;
+        }
+      }
+    }
+    return asking(request, new Statement.Steps(transaction.token(), steps, transaction.writes()));
+  }
+
+  private static LogRecord.Submitted asking(LogRecord.Submitted request, Statement.Ddl ddl) {
+    return new LogRecord.Submitted(request.gateway(), request.id(), new Command.Define(ddl));
+  }
+
+  /** Returns the names of the sources that a request resumes. */
+  private static List<String> resumesIn(LogRecord.Submitted request) {
+    return request.command() instanceof Command.Define(Statement.Ddl ddl)
+        ? ddl.parts().stream()
+            .flatMap(part -> Stream.ofNullable(resumeIn(asking(request, part))))
+            .map(Statement.PauseSource::name)
+            .toList()
+        : List.of();
   }
 
   private @Nullable LogRecord decide(LogRecord.Submitted request, long sinceMillis) {

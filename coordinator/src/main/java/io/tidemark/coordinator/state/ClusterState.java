@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.plan.StagedTransaction;
+import io.tidemark.plan.Transactions;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Build;
@@ -137,7 +139,7 @@ public final class ClusterState {
       case LogRecord.Commit commit -> {
         if (commit.epoch().stamp().generation() == placement().generation()
             && commit.predecessor().equals(history.latest().stamp())) {
-          history.commit(commit);
+          commit(commit, replies);
         }
       }
       case LogRecord.Place place -> place(place);
@@ -166,6 +168,29 @@ public final class ClusterState {
       case LogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
     }
     return replies;
+  }
+
+  private void commit(LogRecord.Commit commit, List<Reply> replies) {
+    for (RelationId id : commit.written()) {
+      Catalog catalog = history.newestCatalog();
+      Build build = catalog.buildOf(id).orElseThrow();
+      publish(build, Transactions.commit(catalog, build));
+      builds.remove(id);
+      history.withhold();
+      failDroppedBuilds(replies);
+    }
+    history.commit(commit);
+    // No later epoch runs the writes of a transaction that was abandoned in this one's catalog.
+    for (Build build : history.catalogOf(commit.epoch()).builds()) {
+      if (build.mayBeWritten() && !build.awaitsWrites() && builds.containsKey(build.id())) {
+        discard(build);
+      }
+    }
+  }
+
+  /** Returns the gateway that has asked for a build. */
+  public NodeId gatewayOf(Build build) {
+    return requireNonNull(builds.get(build.id())).gateway();
   }
 
   private void place(LogRecord.Place place) {
@@ -212,16 +237,60 @@ public final class ClusterState {
   private Outcome define(LogRecord.Submitted request, Statement.Ddl ddl) {
     Catalog before = history.newestCatalog();
     Catalog after = CatalogChanges.apply(before, ddl, history.latest().errors());
-    history.define(after);
-    stoppedSources.keySet().removeIf(source -> after.find(source).isEmpty());
-    if (ddl instanceof Statement.PauseSource(String name, boolean paused, _) && !paused) {
-      stoppedSources.remove(after.find(name).orElseThrow().id());
+    Transactions.requireRoom(before, after);
+    Build build = after.builds().stream().filter(each -> each.id().value() >= before.nextId()).findAny()
+        .orElse(null);
+    if (build == null) {
+      publish(ddl.parts(), after);
+      return done(after.version());
     }
-    if (after.builds().size() > before.builds().size()) {
-      builds.put(after.builds().getLast().id(), request);
+    history.define(after);
+    builds.put(build.id(), request);
+    if (build.adds().stream().anyMatch(id -> after.get(id) instanceof Relation.View)) {
       return new Outcome.Pending();
     }
-    return done(after.version());
+    return complete(build);
+  }
+
+  private void publish(Build build, Catalog after) {
+    StagedTransaction staged = build.transaction();
+    publish(staged == null ? List.of() : staged.steps().stream().map(Statement.Step::ddl).toList(), after);
+  }
+
+  private void publish(List<Statement.Ddl> statements, Catalog after) {
+    history.define(after);
+    stoppedSources.keySet().removeIf(source -> after.find(source).isEmpty());
+    for (Statement.Ddl ddl : statements) {
+      if (ddl instanceof Statement.PauseSource(String name, boolean paused, _) && !paused) {
+        after.find(name).ifPresent(source -> stoppedSources.remove(source.id()));
+      }
+    }
+  }
+
+  /** Publishes a build that is level, or lets its transaction's writes come. */
+  private Outcome complete(Build build) {
+    Catalog catalog = history.newestCatalog();
+    try {
+      if (build.transaction() != null && build.transaction().writes()) {
+        Catalog after = Transactions.advance(catalog, build, StagedTransaction.Phase.WRITING);
+        Transactions.requireRoom(catalog, after);
+        history.define(after);
+      } else {
+        Catalog after = Transactions.commit(catalog, build);
+        Transactions.requireRoom(catalog, after);
+        publish(build, after);
+        builds.remove(build.id());
+      }
+      return done(history.newestCatalog().version());
+    } catch (SqlException e) {
+      discard(build);
+      return Outcome.Failed.of(e);
+    }
+  }
+
+  private void discard(Build build) {
+    history.define(history.newestCatalog().removing(build.adds()));
+    builds.remove(build.id());
   }
 
   private void cancel(LogRecord.Submitted request, long sequence, List<Reply> replies) {
@@ -271,13 +340,19 @@ public final class ClusterState {
     if (build == null) {
       return;
     }
+    LogRecord.Submitted request = requireNonNull(builds.get(build.id()));
     Outcome failure = finish.failure();
-    Catalog after = failure == null ? catalog.publishing(build) : catalog.removing(build.adds());
-    history.define(after);
-    replies.add(
-        settle(
-            requireNonNull(builds.remove(build.id())),
-            failure == null ? done(after.version()) : failure));
+    if (build.mayBeWritten()) {
+      if (failure != null && build.awaitsWrites()) {
+        history.define(Transactions.advance(catalog, build, StagedTransaction.Phase.ABANDONED));
+      }
+    } else if (failure == null) {
+      replies.add(settle(request, complete(build)));
+      failDroppedBuilds(replies);
+    } else {
+      discard(build);
+      replies.add(settle(request, failure));
+    }
   }
 
   private void suspend(RelationId id, String reason, List<Reply> replies) {
@@ -294,6 +369,14 @@ public final class ClusterState {
     Catalog catalog = history.newestCatalog();
     if (catalog.find(id).isPresent() && !catalog.suspended().containsKey(id)) {
       history.define(catalog.suspending(id, reason));
+    }
+    // The epochs under way are rolled back, so no writes of theirs can commit.
+    for (Build build : catalog.builds()) {
+      Catalog now = history.newestCatalog();
+      if (build.mayBeWritten()
+          && (build.adds().contains(id) || Transactions.tryCommit(now, build.id()).isEmpty())) {
+        discard(build);
+      }
     }
   }
 

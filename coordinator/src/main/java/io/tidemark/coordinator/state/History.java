@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.state;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
@@ -33,6 +34,15 @@ public final class History {
   private SortedMap<NodeId, List<Long>> holds;
   private long floor;
   private long pinSerial;
+  private @Nullable Withheld withheld;
+
+  /**
+   * Says that the newest epochs have a transaction's writes but not yet its DDL.
+   *
+   * @param served the last epoch before them
+   * @param untilVersion the first catalog that has the DDL
+   */
+  record Withheld(long served, long untilVersion) {}
 
   /**
    * Users' pins of one epoch.
@@ -49,7 +59,8 @@ public final class History {
       List<Pin> pins,
       SortedMap<NodeId, List<Long>> holds,
       long floor,
-      long pinSerial) {
+      long pinSerial,
+      @Nullable Withheld withheld) {
     static final Image EMPTY =
         new Image(
             List.of(CommittedEpoch.ORIGIN),
@@ -57,7 +68,8 @@ public final class History {
             List.of(),
             Collections.emptySortedMap(),
             0,
-            0);
+            0,
+            null);
   }
 
   History(Image image) {
@@ -67,6 +79,7 @@ public final class History {
     holds = image.holds();
     floor = image.floor();
     pinSerial = image.pinSerial();
+    withheld = image.withheld();
   }
 
   Image image() {
@@ -76,11 +89,22 @@ public final class History {
         pins(),
         holds,
         floor,
-        pinSerial);
+        pinSerial,
+        withheld);
   }
 
   public CommittedEpoch latest() {
     return epochs.lastEntry().getValue();
+  }
+
+  /** Returns the newest epoch that gateways may hear of, which has no half of a transaction. */
+  public CommittedEpoch served() {
+    return withheld == null ? latest() : requireNonNull(epochs.get(withheld.served()));
+  }
+
+  /** Has no further epoch served until one has the newest catalog. */
+  void withhold() {
+    withheld = new Withheld(served().epoch(), newestCatalog().version());
   }
 
   /** Returns the catalog that the next epoch to open gets. */
@@ -146,7 +170,10 @@ public final class History {
   void commit(LogRecord.Commit commit) {
     epochs.put(commit.epoch().epoch(), commit.epoch());
     holds = commit.holds();
-    floor = Math.clamp(commit.floor(), floor, commit.epoch().epoch());
+    floor = Math.clamp(commit.floor(), floor, served().epoch());
+    if (withheld != null && commit.epoch().catalogVersion() >= withheld.untilVersion()) {
+      withheld = null;
+    }
     Set<Long> kept = new HashSet<>(pins.keySet());
     holds.values().forEach(kept::addAll);
     epochs.headMap(floor).keySet().retainAll(kept);

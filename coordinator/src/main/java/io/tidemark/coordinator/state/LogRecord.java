@@ -28,9 +28,10 @@ public sealed interface LogRecord {
    *
    * @param floor earlier epochs are given up unless they are pinned or held
    * @param holds the epochs that each gateway's lease keeps readable
+   * @param written the builds whose transactions' writes are in this epoch
    */
   record Commit(
-      Stamp predecessor, CommittedEpoch epoch, long floor, SortedMap<NodeId, List<Long>> holds)
+      Stamp predecessor, CommittedEpoch epoch, long floor, SortedMap<NodeId, List<Long>> holds, List<RelationId> written)
       implements LogRecord {}
 
   /**

@@ -90,6 +90,6 @@ class FencingTest {
             Collections.emptySortedMap(),
             Collections.emptySortedMap(),
             List.of());
-    state.apply(new LogRecord.Commit(predecessor, epoch, 0, Collections.emptySortedMap()));
+    state.apply(new LogRecord.Commit(predecessor, epoch, 0, Collections.emptySortedMap(), List.of()));
   }
 }

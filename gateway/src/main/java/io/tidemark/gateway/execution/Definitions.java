@@ -31,6 +31,7 @@ final class Definitions {
           "CREATE " + Statement.ObjectKind.of(replace.versions().getFirst()).keywords();
       case Statement.Drop drop -> "DROP " + drop.kind().keywords();
       case Statement.PauseSource _, Statement.ReconnectSource _ -> "ALTER SOURCE";
+      case Statement.Steps _ -> "COMMIT";
       case Statement.ChangeUser user -> user.verb() + " ROLE";
     };
   }

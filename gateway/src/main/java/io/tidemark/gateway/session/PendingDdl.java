@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.plan.Transactions;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
@@ -20,16 +21,8 @@ public final class PendingDdl {
   /** Plans are cached by catalog version, so each provisional catalog has one of its own. */
   private static final AtomicLong LAST_VERSION = new AtomicLong();
 
-  /**
-   * One statement.
-   *
-   * @param added the relations that it adds, with their provisional ids
-   * @param changesCatalog false if IF EXISTS or IF NOT EXISTS leaves it nothing to do
-   */
-  record Entry(Statement.Ddl ddl, List<Relation> added, boolean changesCatalog) {}
-
   private final int firstProvisionalId;
-  private final List<Entry> entries = new ArrayList<>();
+  private final List<Statement.Step> steps = new ArrayList<>();
   private Catalog catalog;
 
   PendingDdl(Catalog committed) {
@@ -39,30 +32,13 @@ public final class PendingDdl {
 
   /** Adds a statement, or throws what the cluster would say to it at the transaction's epoch. */
   void add(Statement.Ddl ddl) {
-    Catalog before = catalog;
-    Catalog after = CatalogChanges.apply(before, ddl, List.of());
-    for (Build build : List.copyOf(after.builds())) {
-      if (!before.builds().contains(build)) {
-        after = after.publishing(build);
-      }
-    }
-    List<Relation> added =
-        after.userRelations().stream()
-            .filter(relation -> relation.id().value() >= before.nextId())
-            .toList();
-    entries.add(new Entry(ddl, added, after.version() != before.version()));
-    catalog =
-        new Catalog(
-            LAST_VERSION.decrementAndGet(),
-            after.nextId(),
-            after.userRelations(),
-            after.builds(),
-            after.users(),
-            after.suspended());
+    Catalog after = Transactions.applyAtOnce(catalog, ddl, List.of());
+    steps.add(new Statement.Step(ddl, catalog.nextId(), after.nextId() - catalog.nextId(), null));
+    catalog = after.asVersion(LAST_VERSION.decrementAndGet());
   }
 
-  List<Entry> entries() {
-    return entries;
+  List<Statement.Step> steps() {
+    return steps;
   }
 
   /** Returns the catalog that later statements are bound against. */

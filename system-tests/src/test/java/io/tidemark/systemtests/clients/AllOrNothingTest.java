@@ -1,5 +1,8 @@
 package io.tidemark.systemtests.clients;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -95,6 +98,58 @@ class AllOrNothingTest {
       run(other, "UPDATE contested SET n = 3");
       assertThat(failure(client, "COMMIT").getSQLState()).isEqualTo("40001");
       assertThat(failure(other, "SELECT * FROM undone").getSQLState()).isEqualTo("42P01");
+    }
+  }
+
+  @Test
+  void othersSeeAllOfACommitOrNothing() throws Exception {
+    try (Connection client = cluster.connect(0);
+        Connection other = cluster.connect(1);
+        ExecutorService threads = Executors.newSingleThreadExecutor()) {
+      run(client, "CREATE TABLE applied (n int PRIMARY KEY); CREATE TABLE step_0 (n int)");
+      run(client, "INSERT INTO applied VALUES (0)");
+      Future<?> migrations =
+          threads.submit(() -> {
+            for (int n = 1; n <= 8; n++) {
+              String migration =
+                  """
+                  DROP TABLE step_%d CASCADE; CREATE TABLE step_%d (n int);
+                  CREATE MATERIALIZED VIEW step_count AS SELECT count(*) FROM step_%2$d;
+                  INSERT INTO step_%2$d VALUES (1); INSERT INTO applied VALUES\
+                  """
+                      .formatted(n - 1, n);
+              assertThat(failure(client, migration + "(0)").getSQLState()).isEqualTo("23505");
+              run(client, migration + "(" + n + ")");
+            }
+            return true;
+          });
+      do {
+        List<String> seen =
+            column(
+                other,
+                """
+                SELECT relname::text FROM pg_class WHERE relname LIKE 'step%'
+                UNION ALL SELECT max(n)::text FROM applied ORDER BY 1\
+                """);
+        String n = seen.getFirst();
+        assertThat(seen)
+            .isEqualTo(n.equals("0") ? List.of(n, "step_0") : List.of(n, "step_" + n, "step_count"));
+      } while (!migrations.isDone());
+      migrations.get();
+      assertThat(column(other, "SELECT * FROM step_count")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void aCommitThatFailsTakesBackItsDropsToo() throws SQLException {
+    try (Connection client = cluster.connect(0);
+        Connection other = cluster.connect(1)) {
+      run(client, "CREATE TABLE spared (n int); INSERT INTO spared VALUES (1)");
+      run(client, "BEGIN; DROP TABLE spared; CREATE TABLE taken (n int)");
+      run(other, "CREATE TABLE taken (n int); INSERT INTO taken VALUES (2)");
+      assertThat(failure(client, "COMMIT").getSQLState()).isEqualTo("42P07");
+      assertThat(column(other, "SELECT n FROM spared UNION ALL SELECT n FROM taken"))
+          .containsExactlyInAnyOrder("1", "2");
     }
   }
 

@@ -23,6 +23,7 @@ final class Epoch {
   final List<ViewError> errors = new ArrayList<>();
   int mostEvents;
   boolean changedRows;
+  WriteSequencer.@Nullable Turn writes;
 
   /**
    * Whether the leader lets it stay open for long, and no events have come for it here. Lanes clear
@@ -54,6 +55,6 @@ final class Epoch {
   }
 
   EpochResult result() {
-    return new EpochResult(stamp().epoch(), readings, errors, mostEvents, changedRows);
+    return new EpochResult(stamp().epoch(), readings, errors, mostEvents, changedRows, writes == null ? List.of() : writes.written());
   }
 }

@@ -310,7 +310,8 @@ public final class EpochPipeline {
   }
 
   private WriteSequencer.@Nullable Turn writesFor(Epoch epoch) {
-    return epoch.duties.leads(Dataflow.SINGLETON_SHARD) ? writes.take(epoch.stamp().epoch()) : null;
+    epoch.writes = epoch.duties.leads(Dataflow.SINGLETON_SHARD) ? writes.take(epoch.stamp().epoch()) : null;
+    return epoch.writes;
   }
 
   private void collect(Epoch epoch, Dataflow.Output output) {

@@ -1,5 +1,6 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.plan.Build;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
@@ -109,10 +110,16 @@ final class WriteSequencer {
     private final long epoch;
     private final List<Queued> writes;
     private final SortedMap<Long, Receipts> receipts = new TreeMap<>();
+    private final List<RelationId> written = new ArrayList<>();
 
     private Turn(long epoch, List<Queued> writes) {
       this.epoch = epoch;
       this.writes = writes;
+    }
+
+    /** Returns the builds whose transactions' writes have succeeded. */
+    List<RelationId> written() {
+      return written;
     }
 
     /** Runs the writes, on the lane that has the shard. */
@@ -145,9 +152,18 @@ final class WriteSequencer {
             SqlState.CANNOT_CONNECT_NOW,
             "the node that was applying this large write has failed; the write had no effect");
       }
+      RelationId build = write.build();
+      if (build != null && catalog.buildOf(build).filter(Build::awaitsWrites).isEmpty()) {
+        return new Outcome.Failed(
+            SqlState.SERIALIZATION_FAILURE,
+            "the transaction was given up before its writes came, and had no effect; try again");
+      }
       try {
-        return new Outcome.Done(
-            requests.write(write.request(), catalog, shard, room.forNextWrite(), changes));
+        byte[] result = requests.write(write.request(), catalog, shard, room.forNextWrite(), changes);
+        if (build != null) {
+          written.add(build);
+        }
+        return new Outcome.Done(result);
       } catch (SqlException e) {
         return Outcome.Failed.of(e);
       }

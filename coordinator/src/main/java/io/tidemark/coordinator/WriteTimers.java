@@ -1,0 +1,49 @@
+package io.tidemark.coordinator;
+
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.LogRecord;
+import io.tidemark.plan.Build;
+import io.tidemark.protocol.Outcome;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+/** Gives up transactions with DDL whose writes do not come, since they are in others' way. */
+final class WriteTimers {
+  /** A gateway stops sending a write before this. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(25).toNanos();
+
+  private static final long PATIENCE_IN_SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final Outcome.Failed LATE =
+      new Outcome.Failed(SqlState.CANNOT_CONNECT_NOW, "the transaction's writes did not come");
+
+  private final Clock clock;
+  private final Map<RelationId, Long> sinceNanos = new HashMap<>();
+
+  WriteTimers(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Returns the records that abandon the transactions whose time is up. */
+  List<LogRecord> lapsed(ClusterState state, Predicate<NodeId> isHeard) {
+    List<Build> waiting =
+        state.history().newestCatalog().builds().stream().filter(Build::awaitsWrites).toList();
+    sinceNanos.keySet().retainAll(waiting.stream().map(Build::id).toList());
+    List<LogRecord> records = new ArrayList<>();
+    for (Build build : waiting) {
+      long waitedNanos = clock.nanos() - sinceNanos.computeIfAbsent(build.id(), _ -> clock.nanos());
+      if (waitedNanos
+          > (isHeard.test(state.gatewayOf(build)) ? PATIENCE_NANOS : PATIENCE_IN_SILENCE_NANOS)) {
+        sinceNanos.remove(build.id());
+        records.add(new LogRecord.FinishBuild(build.id(), LATE));
+      }
+    }
+    return records;
+  }
+}
