@@ -1,17 +1,17 @@
 package io.tidemark.client;
 
-import io.tidemark.types.RelationId;
-import java.util.Map;
-import java.util.function.Function;
 import io.tidemark.plan.SessionOrder;
 import io.tidemark.plan.SessionRow;
 import io.tidemark.plan.Statement;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /**
  * The cluster as SQL sessions see it. Safe from any thread. Futures complete on any thread, and

@@ -1,6 +1,5 @@
 package io.tidemark.client;
 
-import io.tidemark.types.RelationId;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.RequestId;
@@ -8,6 +7,7 @@ import io.tidemark.protocol.ShardRequest;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.types.RelationId;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.epochs.BuildMeter;
@@ -31,6 +30,7 @@ import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -77,7 +77,7 @@ final class Reporter {
             .map(node -> node(node, state.placement(), copies, leader, coordinators.contains(node)))
             .toList(),
         SourceWatch.sourcesOf(state.history().newestCatalog()).stream()
-.filter(source -> !source.building())
+            .filter(source -> !source.building())
             .map(source -> source(source, state, leader.watch()))
             .toList(),
         progress(state.placement(), leader.stragglers()),

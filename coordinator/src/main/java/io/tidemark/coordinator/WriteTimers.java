@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+
 /** Gives up transactions with DDL whose writes do not come, since they are in others' way. */
 final class WriteTimers {
   /** A gateway stops sending a write before this. */

@@ -1,6 +1,5 @@
 package io.tidemark.gateway;
 
-import java.util.function.Function;
 import io.tidemark.client.Cluster;
 import io.tidemark.client.Pressure;
 import io.tidemark.client.Snapshot;
@@ -32,6 +31,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

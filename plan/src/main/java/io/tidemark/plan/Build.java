@@ -1,19 +1,24 @@
 package io.tidemark.plan;
 
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.types.RelationId;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Relations that catch up with history out of sight, and are then published in one change of the
  * catalog.
  *
- * @param replaces the published relations that go away in the same change. The first of {@code adds} are their new versions, in the same order.
+ * @param replaces the published relations that go away in the same change. The first of {@code
+ *     adds} are their new versions, in the same order.
  * @param discards whether the new versions may lack events that the old ones have counted
  * @param transaction the statements to apply at the end, if there is more to do than to publish
  */
-public record Build(List<RelationId> adds, List<RelationId> replaces, boolean discards, @Nullable StagedTransaction transaction) {
+public record Build(
+    List<RelationId> adds,
+    List<RelationId> replaces,
+    boolean discards,
+    @Nullable StagedTransaction transaction) {
   /** Returns the published relation whose place one of the new ones takes. */
   public Optional<RelationId> predecessorOf(RelationId added) {
     int position = adds.indexOf(added);

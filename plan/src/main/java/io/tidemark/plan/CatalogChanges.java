@@ -31,11 +31,17 @@ public final class CatalogChanges {
     };
   }
 
-  /** Finds a relation even while it is building, since its name is taken and it can be dropped. Those of a transaction take their names only when that commits. */
+  /**
+   * Finds a relation even while it is building, since its name is taken and it can be dropped.
+   * Those of a transaction take their names only when that commits.
+   */
   private static Optional<Relation> named(Catalog catalog, String name) {
     // A published relation comes before the one that is to replace it.
-    return catalog.relations().filter(relation -> relation.name().equals(name))
-.filter(relation -> catalog.buildOf(relation.id()).map(Build::transaction).isEmpty()).findFirst();
+    return catalog
+        .relations()
+        .filter(relation -> relation.name().equals(name))
+        .filter(relation -> catalog.buildOf(relation.id()).map(Build::transaction).isEmpty())
+        .findFirst();
   }
 
   private static Catalog create(Catalog catalog, Statement.Create create) {

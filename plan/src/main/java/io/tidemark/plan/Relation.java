@@ -109,7 +109,12 @@ public sealed interface Relation {
       List<Integer> notNull,
       boolean building)
       implements Relation {
-    public Table(RelationId id, String name, List<Column> columns, List<Integer> primaryKey, List<Integer> notNull) {
+    public Table(
+        RelationId id,
+        String name,
+        List<Column> columns,
+        List<Integer> primaryKey,
+        List<Integer> notNull) {
       this(id, name, columns, primaryKey, notNull, false);
     }
 

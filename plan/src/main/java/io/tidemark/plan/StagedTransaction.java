@@ -3,6 +3,7 @@ package io.tidemark.plan;
 import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.SortedMap;
+
 /**
  * A transaction with DDL that is in the catalog, but has not taken effect.
  *

@@ -1,6 +1,5 @@
 package io.tidemark.plan;
 
-import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
@@ -10,6 +9,7 @@ import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,7 @@
 package io.tidemark.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -14,11 +16,12 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
+
 /**
- * Applies the DDL of a transaction as one change. The relations that it adds first enter the catalog
- * as one hidden build. Once that is level, and the transaction's writes have succeeded, the statements
- * run again on the catalog of that moment, and their result takes over the built relations.
+ * Applies the DDL of a transaction as one change. The relations that it adds first enter the
+ * catalog as one hidden build. Once that is level, and the transaction's writes have succeeded, the
+ * statements run again on the catalog of that moment, and their result takes over the built
+ * relations.
  */
 public final class Transactions {
   /** No catalog has a relation of this id, so a statement that names it fails. */
@@ -68,12 +71,17 @@ public final class Transactions {
     int nextId = after.nextId();
     if (added.isEmpty()) {
       // A build goes by the id of its first relation.
-      added.add(new Relation.PlainView(
-          new RelationId(nextId++), "COMMIT", List.of(), new Definition("", List.of()), true));
+      added.add(
+          new Relation.PlainView(
+              new RelationId(nextId++), "COMMIT", List.of(), new Definition("", List.of()), true));
     }
     StagedTransaction staged =
         new StagedTransaction(
-            transaction.token(), effective, catalog.nextId(), ids, transaction.writes(),
+            transaction.token(),
+            effective,
+            catalog.nextId(),
+            ids,
+            transaction.writes(),
             StagedTransaction.Phase.BUILDING);
     return catalog.with(
         nextId,
@@ -162,7 +170,10 @@ public final class Transactions {
   public static Catalog advance(Catalog catalog, Build build, StagedTransaction.Phase phase) {
     Build next =
         new Build(
-            build.adds(), build.replaces(), build.discards(), requireNonNull(build.transaction()).in(phase));
+            build.adds(),
+            build.replaces(),
+            build.discards(),
+            requireNonNull(build.transaction()).in(phase));
     return catalog.with(
         catalog.nextId(),
         catalog.userRelations(),

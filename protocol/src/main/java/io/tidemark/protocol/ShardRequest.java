@@ -1,10 +1,10 @@
 package io.tidemark.protocol;
 
-import io.tidemark.types.RelationId;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Messages from gateways to workers. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

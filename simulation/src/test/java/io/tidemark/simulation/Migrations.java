@@ -1,5 +1,7 @@
 package io.tidemark.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.client.Snapshot;
 import io.tidemark.plan.Catalog;
 import io.tidemark.types.SqlException;
@@ -12,10 +14,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /**
- * Commits transactions with both DDL and writes. Step n swaps the table {@code stage} for a new one,
- * whose columns are named after n and the attempt, fills it, and adds n to {@code applied}.
+ * Commits transactions with both DDL and writes. Step n swaps the table {@code stage} for a new
+ * one, whose columns are named after n and the attempt, fills it, and adds n to {@code applied}.
  */
 final class Migrations {
   private final Set<String> served = new HashSet<>();
@@ -51,7 +53,8 @@ final class Migrations {
         .thenCompose(before -> {
           int step = stepIn(before.catalog()) + 1;
           List<String> ddl = new ArrayList<>();
-          ddl.add(step == 1 ? "CREATE TABLE applied (n INT PRIMARY KEY)" : "DROP TABLE stage CASCADE");
+          ddl.add(
+              step == 1 ? "CREATE TABLE applied (n INT PRIMARY KEY)" : "DROP TABLE stage CASCADE");
           ddl.add("CREATE TABLE stage (n%d INT, a%d INT)".formatted(step, attempt));
           if (step % 2 == 1) {
             ddl.add(
@@ -71,12 +74,16 @@ final class Migrations {
                 }
               })
               .thenCompose(_ -> session.latest())
-              .thenAccept(after -> assertThat(stepIn(after.catalog())).isGreaterThanOrEqualTo(step));
+              .thenAccept(
+                  after -> assertThat(stepIn(after.catalog())).isGreaterThanOrEqualTo(step));
         });
   }
 
   void served(Snapshot snapshot) {
-    snapshot.catalog().find("stage").ifPresent(table -> served.add(table.columns().getLast().name()));
+    snapshot
+        .catalog()
+        .find("stage")
+        .ifPresent(table -> served.add(table.columns().getLast().name()));
     assertThat(served.stream().filter(refused::contains)).as("refused steps served").isEmpty();
   }
 

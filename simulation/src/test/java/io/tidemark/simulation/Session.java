@@ -1,11 +1,10 @@
 package io.tidemark.simulation;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Transactions;
-import java.util.Optional;
 import io.tidemark.client.Cluster;
 import io.tidemark.client.Snapshot;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.Transactions;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -80,13 +80,18 @@ final class Session {
 
   /** Commits DDL and then inserts of constants as one transaction. */
   CompletableFuture<Void> commit(
-      Snapshot snapshot, long token, List<String> ddl, List<String> inserts, CompletableFuture<?> cancel) {
+      Snapshot snapshot,
+      long token,
+      List<String> ddl,
+      List<String> inserts,
+      CompletableFuture<?> cancel) {
     Catalog catalog = snapshot.catalog();
     List<Statement.Step> steps = new ArrayList<>();
     for (String sql : ddl) {
       Statement.Ddl statement = (Statement.Ddl) bind(sql, catalog);
       Catalog after = Transactions.applyAtOnce(catalog, statement, List.of());
-      steps.add(new Statement.Step(statement, catalog.nextId(), after.nextId() - catalog.nextId(), null));
+      steps.add(
+          new Statement.Step(statement, catalog.nextId(), after.nextId() - catalog.nextId(), null));
       catalog = after;
     }
     Catalog defined = catalog;
@@ -96,7 +101,8 @@ final class Session {
     for (String sql : inserts) {
       written =
           written.thenCompose(_ ->
-              writes.execute((Statement.Write) bind(sql, defined), defined, context(snapshot), loop));
+              writes.execute(
+                  (Statement.Write) bind(sql, defined), defined, context(snapshot), loop));
     }
     return written
         .whenComplete((_, _) -> hold.close())

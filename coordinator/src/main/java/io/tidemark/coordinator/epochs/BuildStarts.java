@@ -127,8 +127,7 @@ final class BuildStarts {
   }
 
   private void plan(Relation.View view) {
-    Set<Count> counted =
-        build.predecessorOf(view.id()).map(this::countsOf).orElse(Set.of());
+    Set<Count> counted = build.predecessorOf(view.id()).map(this::countsOf).orElse(Set.of());
     SortedMap<RelationId, long[]> own = new TreeMap<>();
     starts.put(view.id(), own);
     for (RelationId source : view.reads()) {

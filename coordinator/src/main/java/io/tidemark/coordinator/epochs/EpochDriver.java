@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.types.RelationId;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
@@ -24,6 +23,7 @@ import io.tidemark.protocol.ToWorker;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -434,7 +434,10 @@ public final class EpochDriver {
       next = next.beforeRest();
     }
     handOn(CutOffs.in(epoch.assignment.members(), epoch.results, proposed, watch));
-    commits.commit(proposed.stamp(), next, epoch.results.stream().flatMap(result -> result.written().stream()).toList());
+    commits.commit(
+        proposed.stamp(),
+        next,
+        epoch.results.stream().flatMap(result -> result.written().stream()).toList());
     proposed = next;
     pacing.trailing(next.lagMillis(), tempo(), clock.nanos());
     proposedNanos = clock.nanos();

@@ -1,9 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.LogRecord;
@@ -17,10 +13,12 @@ import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.SqlState;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds each RESUME until the source's log has said what it still has, and then decides it. */

@@ -1,7 +1,5 @@
 package io.tidemark.coordinator.state;
 
-import io.tidemark.plan.StagedTransaction;
-import io.tidemark.plan.Transactions;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Build;
@@ -9,7 +7,9 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SourceGaps;
+import io.tidemark.plan.StagedTransaction;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.Transactions;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Origin;
@@ -238,8 +238,11 @@ public final class ClusterState {
     Catalog before = history.newestCatalog();
     Catalog after = CatalogChanges.apply(before, ddl, history.latest().errors());
     Transactions.requireRoom(before, after);
-    Build build = after.builds().stream().filter(each -> each.id().value() >= before.nextId()).findAny()
-        .orElse(null);
+    Build build =
+        after.builds().stream()
+            .filter(each -> each.id().value() >= before.nextId())
+            .findAny()
+            .orElse(null);
     if (build == null) {
       publish(ddl.parts(), after);
       return done(after.version());
@@ -254,7 +257,9 @@ public final class ClusterState {
 
   private void publish(Build build, Catalog after) {
     StagedTransaction staged = build.transaction();
-    publish(staged == null ? List.of() : staged.steps().stream().map(Statement.Step::ddl).toList(), after);
+    publish(
+        staged == null ? List.of() : staged.steps().stream().map(Statement.Step::ddl).toList(),
+        after);
   }
 
   private void publish(List<Statement.Ddl> statements, Catalog after) {

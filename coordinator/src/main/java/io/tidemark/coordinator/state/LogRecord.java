@@ -31,7 +31,11 @@ public sealed interface LogRecord {
    * @param written the builds whose transactions' writes are in this epoch
    */
   record Commit(
-      Stamp predecessor, CommittedEpoch epoch, long floor, SortedMap<NodeId, List<Long>> holds, List<RelationId> written)
+      Stamp predecessor,
+      CommittedEpoch epoch,
+      long floor,
+      SortedMap<NodeId, List<Long>> holds,
+      List<RelationId> written)
       implements LogRecord {}
 
   /**

@@ -90,6 +90,7 @@ class FencingTest {
             Collections.emptySortedMap(),
             Collections.emptySortedMap(),
             List.of());
-    state.apply(new LogRecord.Commit(predecessor, epoch, 0, Collections.emptySortedMap(), List.of()));
+    state.apply(
+        new LogRecord.Commit(predecessor, epoch, 0, Collections.emptySortedMap(), List.of()));
   }
 }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+
 /** Checks a transaction's DDL, and has the cluster commit it together with the writes. */
 record DdlCommit(Services services, CompletableFuture<?> cancel) {
   /** Applies a statement that is a transaction of its own. */

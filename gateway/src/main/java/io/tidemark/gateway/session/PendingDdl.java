@@ -1,12 +1,10 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.plan.Transactions;
 import io.tidemark.gateway.planning.Plan;
-import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.CatalogChanges;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.Transactions;
 import io.tidemark.query.planning.Lineage;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;

@@ -1,8 +1,5 @@
 package io.tidemark.systemtests.clients;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -21,6 +18,9 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -133,7 +133,8 @@ class AllOrNothingTest {
                 """);
         String n = seen.getFirst();
         assertThat(seen)
-            .isEqualTo(n.equals("0") ? List.of(n, "step_0") : List.of(n, "step_" + n, "step_count"));
+            .isEqualTo(
+                n.equals("0") ? List.of(n, "step_0") : List.of(n, "step_" + n, "step_count"));
       } while (!migrations.isDone());
       migrations.get();
       assertThat(column(other, "SELECT * FROM step_count")).containsExactly("1");

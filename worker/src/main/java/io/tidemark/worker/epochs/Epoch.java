@@ -55,6 +55,12 @@ final class Epoch {
   }
 
   EpochResult result() {
-    return new EpochResult(stamp().epoch(), readings, errors, mostEvents, changedRows, writes == null ? List.of() : writes.written());
+    return new EpochResult(
+        stamp().epoch(),
+        readings,
+        errors,
+        mostEvents,
+        changedRows,
+        writes == null ? List.of() : writes.written());
   }
 }

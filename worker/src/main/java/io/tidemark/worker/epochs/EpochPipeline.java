@@ -310,7 +310,8 @@ public final class EpochPipeline {
   }
 
   private WriteSequencer.@Nullable Turn writesFor(Epoch epoch) {
-    epoch.writes = epoch.duties.leads(Dataflow.SINGLETON_SHARD) ? writes.take(epoch.stamp().epoch()) : null;
+    epoch.writes =
+        epoch.duties.leads(Dataflow.SINGLETON_SHARD) ? writes.take(epoch.stamp().epoch()) : null;
     return epoch.writes;
   }
 

@@ -1,8 +1,8 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.plan.Build;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.Receipts;
@@ -159,7 +159,8 @@ final class WriteSequencer {
             "the transaction was given up before its writes came, and had no effect; try again");
       }
       try {
-        byte[] result = requests.write(write.request(), catalog, shard, room.forNextWrite(), changes);
+        byte[] result =
+            requests.write(write.request(), catalog, shard, room.forNextWrite(), changes);
         if (build != null) {
           written.add(build);
         }
