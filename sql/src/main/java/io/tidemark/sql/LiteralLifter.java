@@ -1,5 +1,6 @@
 package io.tidemark.sql;
 
+import io.tidemark.sql.Literals.Literal;
 import io.tidemark.sql.syntax.Lexer;
 import io.tidemark.sql.syntax.NumberLiterals;
 import io.tidemark.types.SqlType;
@@ -8,26 +9,41 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Replaces the constants on the right of a comparison, BETWEEN, LIKE, IN or ANY with parameters.
- * There a parameter means just what the constant did. Other constants may be positions, row counts
- * or parts of a type, so they stay.
+ * Finds the constants of a query that a parameter can stand for. In each such place the parameter
+ * means just what the constant did, or the query no longer binds.
  */
 final class LiteralLifter {
+  private static final List<String> TYPE_NAMES =
+      List.of("date", "timestamp", "timestamptz", "interval", "uuid", "numeric");
+  private static final List<String> ZONE_WORDS = List.of("with", "without", "time", "zone");
+  private static final List<String> INTERVAL_UNITS =
+      List.of("year", "month", "day", "hour", "minute", "second");
+
+  /** Clauses whose constants may be positions or row counts, or must match the select list's. */
+  private static final List<String> FIXED_CLAUSES = List.of("by", "limit", "offset", "fetch");
+
+  private static final List<String> OTHER_CLAUSES = List.of("from", "having", "select");
+
+  /** With a minus these have a narrower type than without. */
+  private static final List<String> LEAST_INTEGERS = List.of("2147483648", "9223372036854775808");
+
+  private static final int NONE = -1;
+
   private final String sql;
   private final Lexer lexer;
-  private final StringBuilder template;
-  private final List<SqlType> types = new ArrayList<>();
-  private final List<String> values = new ArrayList<>();
-  private int copied;
+  private final List<Literal> found = new ArrayList<>();
   private boolean betweenIsOpen;
+  private int depth;
+
+  /** The depth of parentheses at which one of the fixed clauses is open. */
+  private int fixedDepth = NONE;
 
   LiteralLifter(String sql) {
     this.sql = sql;
     this.lexer = new Lexer(sql);
-    this.template = new StringBuilder(sql.length());
   }
 
-  Optional<Fingerprint> lift() {
+  Optional<Literals> lift() {
     lexer.next();
     if (!lexer.is("select") && !lexer.is("with") && !lexer.is("subscribe")) {
       return Optional.empty();
@@ -40,49 +56,90 @@ final class LiteralLifter {
       step();
     }
     int end = lexer.start();
-    if (lexer.next() != Lexer.Kind.END) {
-      return Optional.empty();
-    }
-    String text = template.append(sql, copied, end).toString();
-    return Optional.of(new Fingerprint(new Fingerprint.Template(text, types), values));
+    return lexer.next() == Lexer.Kind.END
+        ? Optional.of(new Literals(sql.substring(0, end), found))
+        : Optional.empty();
   }
 
   private void step() {
-    boolean opensList = lexer.is("in") || lexer.is("any") || lexer.is("array");
-    boolean compares = compares();
-    lexer.next();
-    if (compares) {
-      liftOperand();
-    } else if (opensList && (lexer.is("(") || lexer.is("["))) {
-      do {
+    if (isConstant()) {
+      String value = lexer.value();
+      if (fixedDepth == NONE && !LEAST_INTEGERS.contains(value)) {
+        found.add(new Literal(lexer.start(), lexer.end(), value, typeOf(value), null, false));
+      }
+      advance();
+    } else if (isWordAmong(TYPE_NAMES)) {
+      liftTyped();
+    } else if (skip("distinct")) {
+      fixedDepth = fixedDepth == NONE && lexer.is("on") ? depth : fixedDepth;
+      if (lexer.is("from")) {
+        // That of IS DISTINCT FROM opens no clause.
         lexer.next();
-      } while (liftOperand() && lexer.is(","));
+      }
+    } else if (compares()) {
+      advance();
+      liftOperand();
+    } else if (skip("in") || skip("any") || skip("array")) {
+      if (lexer.is("(") || lexer.is("[")) {
+        do {
+          advance();
+        } while (liftOperand() && lexer.is(","));
+      }
+    } else {
+      advance();
     }
   }
 
-  /** Like {@link #liftConstant}, and also for a constant in a cast to a type of one word. */
-  private boolean liftOperand() {
-    if (lexer.is("cast")) {
-      lexer.next();
-      return skip("(") && liftConstant() && skip("as") && skipWord() && skip(")");
+  private void advance() {
+    if (lexer.kind() == Lexer.Kind.PUNCTUATION) {
+      depth += lexer.is("(") ? 1 : lexer.is(")") ? -1 : 0;
     }
-    return liftConstant() && (!skip("::") || skipWord());
+    if (fixedDepth == NONE) {
+      fixedDepth = isWordAmong(FIXED_CLAUSES) ? depth : NONE;
+    } else if (depth < fixedDepth || (depth == fixedDepth && isWordAmong(OTHER_CLAUSES))) {
+      fixedDepth = NONE;
+    }
+    lexer.next();
+  }
+
+  /** Lifts a constant such as {@code date '2026-01-01'}, whose type is at the cursor. */
+  private void liftTyped() {
+    int start = lexer.start();
+    do {
+      advance();
+    } while (isWordAmong(ZONE_WORDS));
+    if (lexer.kind() == Lexer.Kind.STRING) {
+      String type = sql.substring(start, lexer.start());
+      Literal literal = new Literal(start, lexer.end(), lexer.value(), SqlType.UNKNOWN, type, false);
+      advance();
+      if (fixedDepth == NONE && !isWordAmong(INTERVAL_UNITS)) {
+        found.add(literal);
+      }
+    }
+  }
+
+  /** Like {@link #liftCompared}, and also for a constant in a cast to a type of one word. */
+  private boolean liftOperand() {
+    if (skip("cast")) {
+      return skip("(") && liftCompared() && skip("as") && skipWord() && skip(")");
+    }
+    return liftCompared() && (!skip("::") || skipWord());
   }
 
   private boolean skip(String token) {
-    boolean found = lexer.is(token);
-    if (found) {
-      lexer.next();
+    boolean isThere = lexer.is(token);
+    if (isThere) {
+      advance();
     }
-    return found;
+    return isThere;
   }
 
   private boolean skipWord() {
-    boolean found = lexer.kind() == Lexer.Kind.WORD;
-    if (found) {
-      lexer.next();
+    boolean isThere = lexer.kind() == Lexer.Kind.WORD;
+    if (isThere) {
+      advance();
     }
-    return found;
+    return isThere;
   }
 
   private boolean compares() {
@@ -102,28 +159,38 @@ final class LiteralLifter {
     return lexer.is("like") || lexer.is("ilike");
   }
 
-  /** Lifts the constant at the cursor, if there is one, and moves past it. */
-  private boolean liftConstant() {
+  /** Lifts the constant at the cursor with its sign, if there is one, and moves past it. */
+  private boolean liftCompared() {
     int start = lexer.start();
-    boolean negative = lexer.is("-");
-    if (negative) {
-      lexer.next();
-    }
-    boolean number = lexer.kind() == Lexer.Kind.NUMBER;
-    if (!number && (negative || lexer.kind() != Lexer.Kind.STRING)) {
+    boolean negative = skip("-");
+    if (negative ? lexer.kind() != Lexer.Kind.NUMBER : !isConstant()) {
       return false;
     }
     String value = negative ? "-" + lexer.value() : lexer.value();
-    int end = lexer.end();
-    lexer.next();
+    Literal literal = new Literal(start, lexer.end(), value, typeOf(value), null, true);
+    advance();
     if (negative && lexer.is("::")) {
       // The cast applies before the sign does.
       return false;
     }
-    values.add(value);
-    types.add(number ? NumberLiterals.typeOf(value) : SqlType.UNKNOWN);
-    template.append(sql, copied, start).append(" $").append(values.size()).append(' ');
-    copied = end;
+    found.add(literal);
     return true;
+  }
+
+  private boolean isConstant() {
+    return lexer.kind() == Lexer.Kind.NUMBER || lexer.kind() == Lexer.Kind.STRING;
+  }
+
+  private SqlType typeOf(String value) {
+    return lexer.kind() == Lexer.Kind.NUMBER ? NumberLiterals.typeOf(value) : SqlType.UNKNOWN;
+  }
+
+  private boolean isWordAmong(List<String> words) {
+    for (int i = 0; lexer.kind() == Lexer.Kind.WORD && i < words.size(); i++) {
+      if (lexer.is(words.get(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 }

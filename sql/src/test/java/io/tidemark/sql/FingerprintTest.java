@@ -48,6 +48,23 @@ class FingerprintTest {
   }
 
   @Test
+  void constantsInsideExpressionsCanBeLifted() {
+    Fingerprint lifted =
+        Literals.of(
+                """
+                select distinct on (1) 2 from t where a = 'store-' || 3 and b = substr('x', 4 * 5, 6)
+                and at > timestamp with time zone '2026-01-01' - interval '7' day
+                group by 1 having count(*) + 8 > 9 order by a is distinct from b, (2), 3 limit 10
+                """)
+            .orElseThrow()
+            .liftAll();
+
+    assertThat(lifted.values())
+        .containsExactly("store-", "3", "x", "4", "5", "6", "2026-01-01", "8", "9");
+    assertThat(lifted.template().sql()).contains("CAST($7 AS timestamp with time zone )");
+  }
+
+  @Test
   void anythingButOnePlainSelectHasNone() {
     assertThat(
             List.of(

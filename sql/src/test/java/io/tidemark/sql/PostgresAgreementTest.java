@@ -70,15 +70,16 @@ class PostgresAgreementTest {
             assertThat(actual(sql, () -> answer(sql, view)))
                 .as("as a view: %s", sql)
                 .containsExactlyInAnyOrderElementsOf(expected));
-    Optional<Fingerprint> fingerprint = Fingerprint.of(sql);
-    fingerprint
-        .flatMap(PostgresAgreementTest::bindTemplate)
+    Fingerprint.of(sql).ifPresent(compared -> checkTemplate(sql, compared, expected));
+    Literals.of(sql).ifPresent(all -> checkTemplate(sql, all.liftAll(), expected));
+  }
+
+  private static void checkTemplate(String sql, Fingerprint fingerprint, List<String> expected) {
+    bindTemplate(fingerprint)
         .ifPresent(bound ->
             assertThat(
-                    actual(
-                        sql,
-                        () -> answer(sql, bound.statement(), values(fingerprint.get(), bound))))
-                .as("as a template: %s", sql)
+                    actual(sql, () -> answer(sql, bound.statement(), values(fingerprint, bound))))
+                .as("as the template %s", fingerprint)
                 .isEqualTo(expected));
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.gateway.planning;
 
 import io.tidemark.sql.Fingerprint;
+import io.tidemark.sql.Literals;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.SqlType;
 import java.util.LinkedHashMap;
@@ -19,6 +20,8 @@ public final class PlanCache {
   private final Executor planners;
   private final LinkedHashMap<Key, CompletableFuture<List<Template>>> byRecency =
       new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Fingerprint.Template, TextFamily> families =
+      new LinkedHashMap<>(16, 0.75f, true);
 
   /** Makes a cache that parses and binds on {@code planners}, as that may take long. */
   public PlanCache(Executor planners) {
@@ -32,7 +35,12 @@ public final class PlanCache {
 
   /** Parses a text, with its constants lifted out where that is possible. */
   public SqlText parse(String sql, List<SqlType> declaredTypes) {
-    Optional<Fingerprint> lifted = declaredTypes.isEmpty() ? Fingerprint.of(sql) : Optional.empty();
+    CompletableFuture<List<Template>> known = byRecency.get(new Key(sql, declaredTypes));
+    if (known != null) {
+      return new SqlText(sql, null, known);
+    }
+    Optional<Fingerprint> lifted =
+        declaredTypes.isEmpty() ? Literals.of(sql).map(this::lift) : Optional.empty();
     if (lifted.isEmpty() || lifted.get().values().isEmpty()) {
       return parseAsWritten(sql, declaredTypes);
     }
@@ -42,6 +50,19 @@ public final class PlanCache {
 
   public SqlText parseAsWritten(String sql, List<SqlType> declaredTypes) {
     return new SqlText(sql, null, lookUp(sql, declaredTypes));
+  }
+
+  private Fingerprint lift(Literals literals) {
+    Fingerprint all = literals.liftAll();
+    TextFamily family = families.get(all.template());
+    if (family == null) {
+      family = new TextFamily(literals, all.values());
+      families.put(all.template(), family);
+      if (families.size() > MAX_TEXTS) {
+        families.pollFirstEntry();
+      }
+    }
+    return family.split(literals, all.values());
   }
 
   private CompletableFuture<List<Template>> lookUp(String sql, List<SqlType> declaredTypes) {

@@ -1,0 +1,38 @@
+package io.tidemark.gateway.planning;
+
+import io.tidemark.sql.Fingerprint;
+import io.tidemark.sql.Literals;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Texts that differ only in their constants. A constant becomes a parameter if it is compared with,
+ * or once it has been seen to vary. The others stay, since the planner makes use of them.
+ */
+final class TextFamily {
+  private final List<String> firstValues;
+  private final BitSet lifted;
+  private Fingerprint.Template template;
+
+  TextFamily(Literals first, List<String> values) {
+    firstValues = values;
+    lifted = first.compared();
+    template = first.lift(lifted).template();
+  }
+
+  /** Splits a member of the family, given the values of all its constants. */
+  Fingerprint split(Literals member, List<String> values) {
+    List<String> parameters = new ArrayList<>(values.size());
+    for (int i = 0; i < values.size(); i++) {
+      if (lifted.get(i) || !values.get(i).equals(firstValues.get(i))) {
+        lifted.set(i);
+        parameters.add(values.get(i));
+      }
+    }
+    if (parameters.size() > template.parameterTypes().size()) {
+      template = member.lift(lifted).template();
+    }
+    return new Fingerprint(template, parameters);
+  }
+}
