@@ -6,6 +6,7 @@ import io.tidemark.query.planning.PlannedQuery;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * A query that is ready to run at any epoch whose catalog has the version that it was prepared
@@ -35,6 +36,12 @@ public interface PreparedQuery {
 
   /** Returns the relations that it names, in order of their ids. */
   List<RelationId> reads();
+
+  /** Returns whether it only looks up a few keys, so that its runs can be made {@link #jointly}. */
+  boolean isJoinable();
+
+  /** Lends the action a way to make many runs together. */
+  void jointly(Consumer<JointRun> action);
 
   /**
    * Starts an execution, which must be closed.

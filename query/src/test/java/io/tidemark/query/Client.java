@@ -135,7 +135,7 @@ final class Client {
     return ParsedStatement.parseAll(sql).getFirst().bind(database.catalog(), declaredTypes);
   }
 
-  private static String format(List<SqlType> types, Batch rows, int row) {
+  static String format(List<SqlType> types, Batch rows, int row) {
     return IntStream.range(0, types.size())
         .mapToObj(i -> String.valueOf(TextFormat.format(types.get(i), rows.column(i), row)))
         .collect(Collectors.joining("|"));

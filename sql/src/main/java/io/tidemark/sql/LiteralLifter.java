@@ -110,7 +110,8 @@ final class LiteralLifter {
     } while (isWordAmong(ZONE_WORDS));
     if (lexer.kind() == Lexer.Kind.STRING) {
       String type = sql.substring(start, lexer.start());
-      Literal literal = new Literal(start, lexer.end(), lexer.value(), SqlType.UNKNOWN, type, false);
+      Literal literal =
+          new Literal(start, lexer.end(), lexer.value(), SqlType.UNKNOWN, type, false);
       advance();
       if (fixedDepth == NONE && !isWordAmong(INTERVAL_UNITS)) {
         found.add(literal);

@@ -79,7 +79,12 @@ public final class Literals {
       if (literal.typeName == null) {
         template.append(" $").append(values.size()).append(' ');
       } else {
-        template.append(" CAST($").append(values.size()).append(" AS ").append(literal.typeName).append(") ");
+        template
+            .append(" CAST($")
+            .append(values.size())
+            .append(" AS ")
+            .append(literal.typeName)
+            .append(") ");
       }
       copied = literal.end;
     }

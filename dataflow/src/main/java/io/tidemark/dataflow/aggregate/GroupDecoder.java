@@ -85,6 +85,11 @@ public final class GroupDecoder {
         : errors.entrySet().stream().map(e -> new RowFailure(e.getKey(), e.getValue())).toList();
   }
 
+  /** Returns the state that one of the last batch's rows was made of. */
+  public int storedRow(int row) {
+    return storedRows[row];
+  }
+
   /** Returns the key of one of the last batch's rows, in new vectors. */
   public Vector[] keyOf(BytesVector keys, int row) {
     Vector[] key = Batch.vectorsOf(spec.keyTypes());

@@ -17,7 +17,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /** Reads an aggregate's table through a pipeline, computing only what the wanted columns need. */
-public final class GroupReader implements RowReader {
+public final class GroupReader implements RowReader.OfSingleRows {
   private final List<SqlType> keyTypes;
   private final Pipeline output;
   private final GroupDecoder decoder;
@@ -47,6 +47,11 @@ public final class GroupReader implements RowReader {
       columns[wanted[i]] = rows.column(i);
     }
     return new Batch(columns, rows.size());
+  }
+
+  @Override
+  public int entryOf(int row) {
+    return decoder.storedRow(runner.inputRow(row));
   }
 
   private FailedRow failedRow(SqlException error, Vector[] key) {

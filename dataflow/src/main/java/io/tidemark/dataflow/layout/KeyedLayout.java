@@ -21,9 +21,19 @@ record KeyedLayout(Relation relation, TableId table, List<Integer> keyColumns, i
   @Override
   public RowReader newReader(BitSet wanted) {
     RowFormat format = newFormat();
-    return (keys, values) -> {
-      int[] rows = IntStream.range(0, values.size).filter(row -> !values.isNull(row)).toArray();
-      return new Batch(format.decode(keys, values, rows, rows.length), rows.length);
+    return new RowReader.OfSingleRows() {
+      private int[] entries = {};
+
+      @Override
+      public Batch read(BytesVector keys, BytesVector values) {
+        entries = IntStream.range(0, values.size).filter(row -> !values.isNull(row)).toArray();
+        return new Batch(format.decode(keys, values, entries, entries.length), entries.length);
+      }
+
+      @Override
+      public int entryOf(int row) {
+        return entries[row];
+      }
     };
   }
 

@@ -21,6 +21,12 @@ public interface RowReader {
     return List.of();
   }
 
+  /** A reader that makes at most one row of each entry, and keeps their order. */
+  interface OfSingleRows extends RowReader {
+    /** Returns the entry that a row of the last call came from. */
+    int entryOf(int row);
+  }
+
   /**
    * A stored row that has an error in place of its values, with its key as text.
    *

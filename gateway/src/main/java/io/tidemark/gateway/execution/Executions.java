@@ -71,18 +71,22 @@ public final class Executions {
     };
   }
 
-  /** Starts a {@linkplain Plan#isShortQuery short query} that is a transaction of its own. */
-  public static Execution startShortQuery(
-      Cluster cluster,
-      String user,
-      Duration maxStaleness,
-      Plan plan,
-      Snapshot snapshot,
-      Vector[] parameters) {
+  /** Throws if a {@linkplain Plan#isShortQuery short query} may not run. */
+  public static void checkShortQuery(
+      Cluster cluster, String user, Duration maxStaleness, Plan plan, Snapshot snapshot) {
     Privileges.check(cluster, user, plan);
-    PreparedQuery query = requireNonNull(plan.query());
-    Reads.checkStaleness(query.reads(), snapshot, maxStaleness);
+    Reads.checkStaleness(requireNonNull(plan.query()).reads(), snapshot, maxStaleness);
+  }
+
+  /** Starts a short query that has been checked, as a transaction of its own. */
+  public static Execution startShortQuery(
+      PreparedQuery query, Snapshot snapshot, Vector[] parameters) {
     return new Reading(query.open(Reads.context(snapshot, parameters)), false);
+  }
+
+  /** Returns what tells a client that a query has ended. */
+  public static String queryTag(long rows) {
+    return rows == 1 ? "SELECT 1" : "SELECT " + rows;
   }
 
   /** Commits the session's transaction, and then goes on. */

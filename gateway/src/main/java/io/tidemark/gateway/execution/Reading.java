@@ -19,10 +19,7 @@ record Reading(Cursor cursor, boolean explains) implements Execution {
 
   @Override
   public String tag(long rowsSent) {
-    if (explains) {
-      return "EXPLAIN";
-    }
-    return rowsSent == 1 ? "SELECT 1" : "SELECT " + rowsSent;
+    return explains ? "EXPLAIN" : Executions.queryTag(rowsSent);
   }
 
   @Override

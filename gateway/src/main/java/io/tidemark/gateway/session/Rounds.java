@@ -130,7 +130,7 @@ public final class Rounds implements Executor {
   }
 
   /** Whatever befalls one session, the others of its round must still get their answers. */
-  private void runAlone(Runnable task) {
+  public void runAlone(Runnable task) {
     try {
       task.run();
     } catch (RuntimeException | Error e) {

@@ -14,6 +14,7 @@ public final class LoopState {
   final Services services;
   final EventLoop loop;
   final ShortReplies replies;
+  final JointQueries joint;
 
   /** Is null without epoll, and Netty then reads every socket. */
   final @Nullable Poller poller;
@@ -24,6 +25,7 @@ public final class LoopState {
     this.services = services;
     this.loop = loop;
     replies = new ShortReplies(services.rounds(), epoll);
+    joint = new JointQueries(services.rounds());
     poller = epoll ? new Poller((IoEventLoop) loop, services.rounds().pace()) : null;
   }
 

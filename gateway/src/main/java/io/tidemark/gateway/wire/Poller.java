@@ -53,6 +53,11 @@ final class Poller implements EpollIoHandle {
      * @param more whether more may be waiting, which no later call would bring
      */
     void read(ByteBuf bytes, boolean more);
+
+    Socket socket();
+
+    /** Loads what a read will need into the CPU's cache. The result means nothing. */
+    int touch();
   }
 
   private final IoEventLoop loop;
@@ -63,9 +68,12 @@ final class Poller implements EpollIoHandle {
   private final long address = Buffer.memoryAddress(memory);
   private final ByteBuf bytes = Unpooled.wrappedBuffer(memory);
 
-  // Both by descriptor.
+  /** By descriptor. */
   private @Nullable Reader[] readers = new Reader[0];
-  private @Nullable Socket[] sockets = new Socket[0];
+
+  /** Keeps the compiler from dropping the loads of {@link Reader#touch}. */
+  @SuppressWarnings("UnusedVariable")
+  private int touched;
 
   private @Nullable IoRegistration registration;
 
@@ -87,16 +95,13 @@ final class Poller implements EpollIoHandle {
     int descriptor = socket.intValue();
     if (descriptor >= readers.length) {
       readers = Arrays.copyOf(readers, 2 * descriptor + 1);
-      sockets = Arrays.copyOf(sockets, readers.length);
     }
     Native.epollCtlAdd(epoll.intValue(), descriptor, Native.EPOLLIN | Native.EPOLLET);
     readers[descriptor] = reader;
-    sockets[descriptor] = socket;
   }
 
   void remove(Socket socket) throws IOException {
     readers[socket.intValue()] = null;
-    sockets[socket.intValue()] = null;
     if (socket.isOpen()) {
       Native.epollCtlDel(epoll.intValue(), socket.intValue());
     }
@@ -134,20 +139,28 @@ final class Poller implements EpollIoHandle {
     if (paced) {
       loop.schedule(this::poll, pauseNanos, TimeUnit.NANOSECONDS);
     }
+    // Among thousands, each of these is a cache miss. In a loop of their own, the misses overlap.
     for (int i = 0; i < count; i++) {
-      read(events.get(JAVA_INT_UNALIGNED, (long) i * EVENT_BYTES + DESCRIPTOR_OFFSET));
+      Reader reader = readers[descriptorAt(i)];
+      touched += reader == null ? 0 : reader.touch();
+    }
+    for (int i = 0; i < count; i++) {
+      read(descriptorAt(i));
     }
   }
 
+  private int descriptorAt(int event) {
+    return events.get(JAVA_INT_UNALIGNED, (long) event * EVENT_BYTES + DESCRIPTOR_OFFSET);
+  }
+
   private void read(int descriptor) {
-    Socket socket = sockets[descriptor];
     Reader reader = readers[descriptor];
-    if (socket == null || reader == null) {
+    if (reader == null) {
       return;
     }
     int length;
     try {
-      length = socket.recvAddress(address, 0, BUFFER_BYTES);
+      length = reader.socket().recvAddress(address, 0, BUFFER_BYTES);
     } catch (IOException _) {
       // Netty hears of the broken socket too, and closes it.
       return;

@@ -147,6 +147,16 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
     }
   }
 
+  @Override
+  public Socket socket() {
+    return requireNonNull(socket);
+  }
+
+  @Override
+  public int touch() {
+    return known.length + socket().intValue() + skipped;
+  }
+
   /** Returns whether the input is a short request, which is now under way. */
   boolean offer(ByteBuf bytes) {
     if (profile == null || running != null || bytes.readableBytes() > MAX_INPUT_BYTES) {

@@ -9,11 +9,13 @@ import io.tidemark.gateway.execution.Execution;
 import io.tidemark.gateway.execution.Executions;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Waiter;
+import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.SharedResult;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.Vector;
 import io.tidemark.types.text.Zone;
 import java.time.Duration;
 import java.util.List;
@@ -79,22 +81,70 @@ final class ShortQuery implements Cluster.Confirmation {
       path.handOver(false);
       return;
     }
-    acknowledge();
     epoch = snapshot;
     try {
-      execution =
-          Executions.startShortQuery(
-              shared.services.cluster(),
-              profile.user(),
-              profile.maxStaleness(),
-              request.plan(),
-              snapshot,
-              request.parameters());
+      Executions.checkShortQuery(
+          shared.services.cluster(),
+          profile.user(),
+          profile.maxStaleness(),
+          request.plan(),
+          snapshot);
+    } catch (RuntimeException e) {
+      failed(Waiter.forClient(e));
+      return;
+    }
+    if (prepared().isJoinable() && snapshot.errors().isEmpty()) {
+      shared.joint.add(this, snapshot);
+    } else {
+      runAloneUnlessOver();
+    }
+  }
+
+  PreparedQuery prepared() {
+    return requireNonNull(request.plan().query());
+  }
+
+  Vector[] parameters() {
+    return request.parameters();
+  }
+
+  void runAloneUnlessOver() {
+    if (over) {
+      return;
+    }
+    acknowledge();
+    try {
+      execution = Executions.startShortQuery(prepared(), requireNonNull(epoch), parameters());
     } catch (RuntimeException | StackOverflowError e) {
       fail(Waiter.forClient(e));
       return;
     }
     advance(execution, request.described());
+  }
+
+  /** Replies with some rows of a joint run, unless the client would have to fetch them in parts. */
+  void answer(Batch rows, int first, int count) {
+    if (over || count >= request.maxRows()) {
+      return;
+    }
+    ShortReplies out = shared.replies;
+    List<Column> columns = requireNonNull(request.plan().columns());
+    acknowledge();
+    try {
+      if (request.described()) {
+        out.rowDescription(columns, request.formats());
+      }
+      for (int row = first; row < first + count; row++) {
+        out.dataRow(columns, request.formats(), profile.zone(), rows, row);
+      }
+      out.commandComplete(Executions.queryTag(count));
+    } catch (RuntimeException _) {
+      // Mostly a row that overflows the buffer. The query's own run deals with it.
+      return;
+    }
+    if (out.length() <= ShortReplies.MAX_REPLY_BYTES) {
+      finish();
+    }
   }
 
   @Override
@@ -186,7 +236,7 @@ final class ShortQuery implements Cluster.Confirmation {
       handOverAsLong();
       return;
     }
-    if (hold == null && requireNonNull(request.plan().query()).mayScan()) {
+    if (hold == null && prepared().mayScan()) {
       // It read few rows last time, but may now outlast an epoch that nobody holds.
       hold = requireNonNull(epoch).hold();
     }

@@ -53,7 +53,7 @@ public final class Expressions {
   }
 
   /** Replaces the nodes that have no operands. */
-  static Expr mapLeaves(Expr expr, UnaryOperator<Expr> change) {
+  public static Expr mapLeaves(Expr expr, UnaryOperator<Expr> change) {
     return expr.children().isEmpty()
         ? change.apply(expr)
         : expr.mapChildren(child -> mapLeaves(child, change));

@@ -21,9 +21,17 @@ public final class RowBuffer {
 
   public RowBuffer(Shape shape) {
     columns = Batch.vectorsOf(shape.types());
-    needed = shape.needed().stream().toArray();
-    strings =
-        shape.needed().stream().filter(column -> columns[column] instanceof BytesVector).toArray();
+    needed = new int[shape.needed().cardinality()];
+    int[] texts = new int[needed.length];
+    int textCount = 0;
+    for (int i = 0, column = -1; i < needed.length; i++) {
+      column = shape.needed().nextSetBit(column + 1);
+      needed[i] = column;
+      if (columns[column] instanceof BytesVector) {
+        texts[textCount++] = column;
+      }
+    }
+    strings = Arrays.copyOf(texts, textCount);
   }
 
   public int size() {

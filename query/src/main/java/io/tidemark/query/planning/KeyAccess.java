@@ -5,8 +5,10 @@ import static io.tidemark.query.planning.KeySpans.storedColumn;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
+import io.tidemark.query.JointRun;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.operator.RowSource;
+import io.tidemark.query.read.JointLookup;
 import io.tidemark.query.read.KeyPart;
 import io.tidemark.query.read.KeySpan;
 import io.tidemark.query.read.Lookup;
@@ -115,6 +117,22 @@ record KeyAccess(
                 merges
                     ? new MergedRead(execution, layout, parts, span, remaining, shape)
                     : new Lookup(execution, layout, parts, span, remaining, shape));
+  }
+
+  /** Returns a way to make many runs of the chain together, if it does nothing but look up. */
+  Optional<JointRun> joint() {
+    for (Rel rel = chain.withStoredConditions(remaining);
+        rel instanceof Rel.Unary unary;
+        rel = unary.input()) {
+      if (rel instanceof Rel.Filter) {
+        return Optional.empty();
+      }
+    }
+    List<Expr> outputs =
+        IntStream.range(0, chain.top().types().size()).mapToObj(chain::origin).toList();
+    return isWhole(chain.layout(), parts)
+        ? JointLookup.of(chain.layout(), parts, outputs)
+        : Optional.empty();
   }
 
   /** Returns whether it reads all rows that have one value in the first key column. */

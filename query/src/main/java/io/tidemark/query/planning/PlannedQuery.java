@@ -1,10 +1,13 @@
 package io.tidemark.query.planning;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.ViewError;
 import io.tidemark.query.Cursor;
+import io.tidemark.query.JointRun;
 import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.QueryMemory;
@@ -22,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +40,7 @@ public final class PlannedQuery implements PreparedQuery {
   private final @Nullable Sharing sharing;
   private volatile Extent lastRun;
   private final Spares<Tree> trees;
+  private final @Nullable Spares<JointRun> jointRuns;
 
   /** How much a run has read. */
   private enum Extent {
@@ -65,6 +70,8 @@ public final class PlannedQuery implements PreparedQuery {
         });
     // Making a tree compiles the expressions, which may refuse the query.
     trees.giveBack(trees.take());
+    Supplier<JointRun> joint = planner.joint(plan);
+    jointRuns = joint == null ? null : new Spares<>(joint);
   }
 
   /** Describes how a query would run, each operator above its inputs. */
@@ -92,6 +99,22 @@ public final class PlannedQuery implements PreparedQuery {
   @Override
   public List<RelationId> reads() {
     return reads;
+  }
+
+  @Override
+  public boolean isJoinable() {
+    return jointRuns != null;
+  }
+
+  @Override
+  public void jointly(Consumer<JointRun> action) {
+    JointRun run = requireNonNull(jointRuns).take();
+    action.accept(run);
+    if (run.isLight()) {
+      jointRuns.giveBack(run);
+    } else {
+      jointRuns.giveBackLarge(run);
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
+import io.tidemark.query.JointRun;
 import io.tidemark.query.operator.Concatenation;
 import io.tidemark.query.operator.Escalation;
 import io.tidemark.query.operator.Expressions;
@@ -21,6 +22,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +62,15 @@ final class Planner {
           Steps.over(project, needed, plan(project.input(), Steps.inputColumns(project, needed)));
       case Rel.Unary unary -> unary(unary, needed);
     };
+  }
+
+  /** Returns what makes joint runs of a whole query, if it can have any. */
+  @Nullable Supplier<JointRun> joint(Rel rel) {
+    return Chain.of(rel, layouts)
+        .flatMap(KeyAccess::find)
+        .filter(access -> access.joint().isPresent())
+        .<Supplier<JointRun>>map(access -> () -> access.joint().orElseThrow())
+        .orElse(null);
   }
 
   private RowSource.Factory union(Rel.Union union, BitSet needed) {

@@ -87,6 +87,16 @@ final class Tables {
     return ticket;
   }
 
+  /** Takes the shared lock only if it is free, and otherwise returns 0. */
+  long tryBeginRead() {
+    return lock.tryReadLock();
+  }
+
+  /** Loads what a read needs first, without a lock. The result means nothing. */
+  long peek() {
+    return lock.tryOptimisticRead() + byId.size();
+  }
+
   void endRead(long ticket) {
     try {
       lock.unlockRead(ticket);
