@@ -48,7 +48,11 @@ class JointRunTest {
   void eachRunGetsItsOwnRows(String sql) {
     assertThat(answeredTogether(sql)).isEqualTo(41);
 
-    client.access.copies = shard -> shard == 0 ? FakeAccess.Copy.FAILING : shard == 1 ? FakeAccess.Copy.NONE : FakeAccess.Copy.LOCAL;
+    client.access.copies =
+        shard ->
+            shard == 0
+                ? FakeAccess.Copy.FAILING
+                : shard == 1 ? FakeAccess.Copy.NONE : FakeAccess.Copy.LOCAL;
     assertThat(answeredTogether(sql)).isLessThan(41);
   }
 

@@ -12,7 +12,8 @@ class PlanCacheTest {
   void aConstantBecomesAParameterOnceItVaries() {
     List<SqlText> texts =
         List.of(17, 18, 19, 17).stream()
-            .map(store -> cache.parse("SELECT round(a, 4) FROM t WHERE b = 'store-' || " + store, List.of()))
+            .map(store ->
+                cache.parse("SELECT round(a, 4) FROM t WHERE b = 'store-' || " + store, List.of()))
             .toList();
 
     assertThat(texts)

@@ -1,9 +1,11 @@
 package io.tidemark.query.planning;
 
+import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.SortKey;
 import io.tidemark.query.operator.Expressions;
+import io.tidemark.query.read.KeyPart;
 import io.tidemark.query.read.KeySpan;
 import io.tidemark.query.read.KeyValues;
 import io.tidemark.types.SqlType;
@@ -11,11 +13,16 @@ import io.tidemark.types.codec.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a chain's conditions and a query's order say about one layout's keys. */
 final class KeySpans {
+  private static final Set<SqlType.Kind> COUNTABLE =
+      Set.of(SqlType.Kind.SMALLINT, SqlType.Kind.INTEGER, SqlType.Kind.BIGINT, SqlType.Kind.DATE);
+
   private KeySpans() {}
 
   /** Returns the span of the keys that share their first {@code fixed} columns. */
@@ -44,6 +51,26 @@ final class KeySpans {
       }
     }
     return KeySpan.ALL;
+  }
+
+  /** Returns the range of a table without order, if its whole key is a whole number or a date. */
+  static Optional<KeyPart.Between> countable(Chain chain) {
+    StoredLayout layout = chain.layout();
+    if (layout.table().ordered() || !layout.hasWholeKey() || layout.keyColumns().size() != 1) {
+      return Optional.empty();
+    }
+    KeySpan.Bounds bounds = bounds(chain, 0);
+    if (bounds == null || bounds.least() == null || bounds.greatest() == null) {
+      return Optional.empty();
+    }
+    List<Expr> ends =
+        Stream.concat(bounds.least().values().stream(), bounds.greatest().values().stream())
+            .toList();
+    return ends.size() == 2
+            && COUNTABLE.contains(bounds.column().type().kind())
+            && ends.stream().allMatch(end -> COUNTABLE.contains(end.type().kind()))
+        ? Optional.of(new KeyPart.Between(ends.getFirst(), ends.getLast()))
+        : Optional.empty();
   }
 
   /** Rates a span, from 0 for one that spares nothing to less than 8. */

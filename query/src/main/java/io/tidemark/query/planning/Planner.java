@@ -16,6 +16,9 @@ import io.tidemark.query.operator.Values;
 import io.tidemark.query.operator.VirtualRows;
 import io.tidemark.query.read.AdaptiveScan;
 import io.tidemark.query.read.Fragment;
+import io.tidemark.query.read.KeyPart;
+import io.tidemark.query.read.KeySpan;
+import io.tidemark.query.read.NarrowRange;
 import io.tidemark.query.read.ShardScan;
 import io.tidemark.types.SqlException;
 import java.util.BitSet;
@@ -161,8 +164,22 @@ final class Planner {
             access.span(),
             chain.storedConditions(),
             source -> above.apply(Steps.chain(chain.top(), read, source)),
-            atShards);
+            KeySpans.countable(chain)
+                .map(range -> unlessNarrow(atShards, chain, range, read, above))
+                .orElse(atShards));
     return execution -> new AdaptiveScan(execution, plan);
+  }
+
+  private static RowSource.Factory unlessNarrow(
+      RowSource.Factory scan,
+      Chain chain,
+      KeyPart.Between range,
+      BitSet read,
+      UnaryOperator<RowSource.Factory> above) {
+    KeyAccess access =
+        new KeyAccess(chain, List.of(range), KeySpan.ALL, List.of(), chain.storedConditions());
+    RowSource.Factory lookUp = above.apply(access.read(read));
+    return execution -> new NarrowRange(execution, range, lookUp, scan);
   }
 
   private static String label(Rel.Unary rel) {

@@ -279,7 +279,7 @@ public final class JointLookup implements JointRun {
     return switch (part) {
       case KeyPart.Constants(List<Expr> constants) -> constants.stream();
       case KeyPart.Elements(Expr array) -> Stream.of(array);
-      case KeyPart.Outer _, KeyPart.Null _ -> Stream.empty();
+      case KeyPart.Outer _, KeyPart.Null _, KeyPart.Between _ -> Stream.empty();
     };
   }
 
@@ -296,7 +296,7 @@ public final class JointLookup implements JointRun {
               mayList
                   && Vector.of(requireNonNull(array.type().element())).getClass()
                       == held.getClass();
-          case KeyPart.Outer _, KeyPart.Null _ -> false;
+          case KeyPart.Outer _, KeyPart.Null _, KeyPart.Between _ -> false;
         };
   }
 

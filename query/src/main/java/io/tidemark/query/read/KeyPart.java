@@ -14,6 +14,9 @@ public sealed interface KeyPart {
   /** The elements of an array that reads no columns. */
   record Elements(Expr array) implements KeyPart {}
 
+  /** All whole numbers or dates from one value to another. Both read no columns. */
+  record Between(Expr least, Expr greatest) implements KeyPart {}
+
   /** A column of the rows that a join is looking up. */
   record Outer(int column) implements KeyPart {}
 }

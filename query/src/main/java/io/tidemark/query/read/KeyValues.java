@@ -34,6 +34,7 @@ public final class KeyValues {
             switch (part) {
               case KeyPart.Constants(List<Expr> constants) -> constants;
               case KeyPart.Elements(Expr array) -> List.of(array);
+              case KeyPart.Between(Expr least, Expr greatest) -> List.of(least, greatest);
               case KeyPart.Outer _, KeyPart.Null _ -> List.of();
             });
     this.scratch = Vector.of(columnType);
@@ -96,6 +97,13 @@ public final class KeyValues {
         ObjectVector array = (ObjectVector) formula.evaluateOnce()[0];
         Vector elements = array.isNull(0) ? scratch : (Vector) array.values[0];
         use(elements, elements.size);
+      }
+      case KeyPart.Between _ -> {
+        Vector[] ends = formula.evaluateOnce();
+        for (long i = 0, width = NarrowRange.width(ends); i < width; i++) {
+          ((LongVector) scratch).add(((LongVector) ends[0]).values[0] + i);
+        }
+        use(scratch, scratch.size);
       }
       case KeyPart.Constants _ -> {
         for (Vector constant : formula.evaluateOnce()) {

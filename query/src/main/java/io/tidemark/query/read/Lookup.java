@@ -1,6 +1,5 @@
 package io.tidemark.query.read;
 
-import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Expr;
 import io.tidemark.query.ShardAccess;
@@ -14,7 +13,6 @@ import io.tidemark.query.wire.WireReader;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
-import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -24,23 +22,17 @@ import org.jspecify.annotations.Nullable;
 /** Reads the rows with certain keys or prefixes, in place if this process has a copy. */
 public final class Lookup implements RowSource {
   private static final int MAX_IN_FLIGHT = 128;
-  private static final int BYTES_PER_WORK_UNIT = 32;
 
   private final Execution execution;
   private final TableId table;
   private final boolean whole;
   private final KeyList wanted;
   private final SpanValues span;
-  private final RowDecoder decoder;
+  private final StoredRows rows;
   private final BytesVector group = new BytesVector();
-  private final BytesVector keys = new BytesVector();
-  private final BytesVector values = new BytesVector();
   private final Deque<Unfinished> unfinished = new ArrayDeque<>();
   private final Deque<PendingRead> inFlight = new ArrayDeque<>();
   private KeyRange within = KeyRange.ALL;
-
-  /** Starts at what a LIMIT wants, and grows in case a filter drops rows. */
-  private int batchRows;
 
   private record Unfinished(int shard, byte[] request) {}
 
@@ -60,7 +52,7 @@ public final class Lookup implements RowSource {
     this.whole = layout.hasWholeKey() && parts.size() == layout.keyColumns().size();
     this.wanted = new KeyList(execution, layout, parts);
     this.span = new SpanValues(execution, span);
-    this.decoder = new FilteredDecoder(execution, layout, shape.needed(), conditions);
+    this.rows = new StoredRows(execution, layout, shape, conditions);
   }
 
   @Override
@@ -69,7 +61,7 @@ public final class Lookup implements RowSource {
     inFlight.clear();
     wanted.evaluate();
     within = span.range();
-    batchRows = Math.clamp(span.rows(), 1, BATCH_ROWS);
+    rows.open(span.rows());
   }
 
   @Override
@@ -78,15 +70,12 @@ public final class Lookup implements RowSource {
       if (execution.shouldYield()) {
         return Execution.YIELD;
       }
-      keys.clear();
-      values.clear();
+      rows.clear();
       collect();
-      execution.spend(keys.size + values.used / BYTES_PER_WORK_UNIT);
-      if (keys.size > 0) {
-        batchRows = Math.min(2 * batchRows, BATCH_ROWS);
-        Batch rows = decoder.decode(keys, values);
-        if (rows.size() > 0) {
-          return new Step.Rows(rows);
+      if (!rows.isEmpty()) {
+        Step found = rows.decode();
+        if (found != null) {
+          return found;
         }
       } else if (!inFlight.isEmpty()) {
         return new Step.Wait(inFlight.getFirst().answer());
@@ -97,10 +86,12 @@ public final class Lookup implements RowSource {
 
   /** Gathers stored rows until there are enough or all that is left is in flight. */
   private void collect() {
-    while (keys.size < batchRows) {
+    while (!rows.isFull()) {
       if (!inFlight.isEmpty() && inFlight.getFirst().answer().isDone()) {
         PendingRead read = inFlight.removeFirst();
-        remember(read.shard(), KeyRead.readAnswer(Futures.resultOf(read.answer()), keys, values));
+        remember(
+            read.shard(),
+            KeyRead.readAnswer(Futures.resultOf(read.answer()), rows.keys, rows.values));
       } else if (inFlight.size() == MAX_IN_FLIGHT) {
         return;
       } else if (!unfinished.isEmpty()) {
@@ -108,7 +99,9 @@ public final class Lookup implements RowSource {
         WireReader request = new WireReader(rest.request());
         read(rest.shard(), KeyRead.decode(RequestKind.read(request), request));
       } else if (wanted.hasMore()) {
-        read(wanted.nextGroup(group), new KeyRead(table, whole, group, within, batchRows, null));
+        read(
+            wanted.nextGroup(group),
+            new KeyRead(table, whole, group, within, rows.batchRows(), null));
       } else {
         return;
       }
@@ -120,7 +113,9 @@ public final class Lookup implements RowSource {
     ShardReader local = shards.local(shard);
     if (local == null
         || !KeyRead.tryInPlace(
-            keys, values, () -> remember(shard, read.run(local, keys, values)))) {
+            rows.keys,
+            rows.values,
+            () -> remember(shard, read.run(local, rows.keys, rows.values)))) {
       inFlight.add(new PendingRead(shard, shards.read(shard, read.encode(), false)));
     }
   }

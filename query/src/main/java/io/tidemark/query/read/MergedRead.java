@@ -1,6 +1,5 @@
 package io.tidemark.query.read;
 
-import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Expr;
 import io.tidemark.query.ShardAccess;
@@ -11,7 +10,6 @@ import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
-import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.RowOrder;
 import java.util.ArrayDeque;
@@ -36,17 +34,14 @@ public final class MergedRead implements RowSource {
   private static final int ROWS_PER_REQUEST = 32;
 
   private static final int WORK_PER_READ = 8;
-  private static final int BYTES_PER_WORK_UNIT = 32;
 
   private final Execution execution;
   private final StoredLayout layout;
   private final KeyList wanted;
   private final SpanValues span;
-  private final RowDecoder decoder;
+  private final StoredRows rows;
   private final Execution.Reservation memory;
   private final BytesVector prefix = new BytesVector();
-  private final BytesVector keys = new BytesVector();
-  private final BytesVector values = new BytesVector();
   private final List<Stream> streams = new ArrayList<>();
 
   /** The streams that must get rows before the least key is known. */
@@ -58,9 +53,6 @@ public final class MergedRead implements RowSource {
   private KeyRange range = KeyRange.ALL;
   private int streamCount;
   private long bufferedBytes;
-
-  /** Starts at what a LIMIT wants, and grows in case a filter drops rows. */
-  private int batchRows;
 
   /** One shard's rows. */
   private static final class Stream {
@@ -88,7 +80,7 @@ public final class MergedRead implements RowSource {
     this.ready = new PriorityQueue<>(backward ? order.reversed() : order);
     this.wanted = new KeyList(execution, layout, parts);
     this.span = new SpanValues(execution, span);
-    this.decoder = new FilteredDecoder(execution, layout, shape.needed(), conditions);
+    this.rows = new StoredRows(execution, layout, shape, conditions);
     this.memory = execution.newReservation();
   }
 
@@ -105,24 +97,21 @@ public final class MergedRead implements RowSource {
     }
     if (streamCount > 0) {
       range = KeyRead.under(prefix.bytes(0), span.range());
-      batchRows = Math.clamp(span.rows(), 1, BATCH_ROWS);
+      rows.open(span.rows());
     }
   }
 
   @Override
   public Step next() {
     while (true) {
-      keys.clear();
-      values.clear();
+      rows.clear();
       Step pause = collect();
-      execution.spend(keys.size + values.used / BYTES_PER_WORK_UNIT);
-      if (keys.size == 0) {
+      if (rows.isEmpty()) {
         return pause == null ? Step.DONE : pause;
       }
-      batchRows = Math.min(2 * batchRows, BATCH_ROWS);
-      Batch rows = decoder.decode(keys, values);
-      if (rows.size() > 0) {
-        return new Step.Rows(rows);
+      Step found = rows.decode();
+      if (found != null) {
+        return found;
       }
     }
   }
@@ -141,14 +130,14 @@ public final class MergedRead implements RowSource {
 
   /** Moves the next stored rows to the output, and returns what to wait for if it must stop. */
   private @Nullable Step collect() {
-    while (keys.size < batchRows) {
+    while (!rows.isFull()) {
       Step pause = refill();
       if (pause != null || ready.isEmpty()) {
         return pause;
       }
       Stream least = ready.remove();
-      keys.addFrom(least.keys, least.row);
-      values.addFrom(least.values, least.row++);
+      rows.keys.addFrom(least.keys, least.row);
+      rows.values.addFrom(least.values, least.row++);
       if (least.row < least.keys.size) {
         ready.add(least);
       } else if (least.hasMore) {
@@ -189,7 +178,7 @@ public final class MergedRead implements RowSource {
     stream.keys.clear();
     stream.values.clear();
     execution.spend(WORK_PER_READ);
-    int share = Math.min(batchRows, 2 + 2 * batchRows / streamCount);
+    int share = Math.min(rows.batchRows(), 2 + 2 * rows.batchRows() / streamCount);
     int most = Math.clamp(BUFFERED_ROWS / streamCount, ROWS_PER_REQUEST, KeyRead.MAX_ROWS);
     stream.chunkRows = Math.min(Math.max(share, 2 * stream.chunkRows), most);
     ShardAccess access = execution.context().shards();
@@ -201,7 +190,7 @@ public final class MergedRead implements RowSource {
       filled(stream);
       return;
     }
-    stream.chunkRows = Math.max(stream.chunkRows, Math.min(batchRows, ROWS_PER_REQUEST));
+    stream.chunkRows = Math.max(stream.chunkRows, Math.min(rows.batchRows(), ROWS_PER_REQUEST));
     RangeRead read = new RangeRead(layout.table(), rest, stream.chunkRows, backward);
     stream.answer = access.read(stream.shard, read.encode(), false);
     asked.add(stream);
