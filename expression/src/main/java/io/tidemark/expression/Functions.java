@@ -126,7 +126,7 @@ public final class Functions {
           case "sum", "avg" -> totalType(name, kind);
           case "min", "max" ->
               switch (kind) {
-                case BOOLEAN, BYTEA, UUID -> null;
+                case BOOLEAN, BYTEA, UUID, JSON, JSONB -> null;
                 case UNKNOWN, VARCHAR -> SqlType.TEXT;
                 default -> Coercions.unconstrained(argument);
               };

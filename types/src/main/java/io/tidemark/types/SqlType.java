@@ -26,6 +26,8 @@ public record SqlType(Kind kind, int precision, int scale, @Nullable SqlType ele
   public static final SqlType TIMESTAMP = of(Kind.TIMESTAMP);
   public static final SqlType TIMESTAMPTZ = of(Kind.TIMESTAMPTZ);
   public static final SqlType INTERVAL = of(Kind.INTERVAL);
+  public static final SqlType JSON = of(Kind.JSON);
+  public static final SqlType JSONB = of(Kind.JSONB);
   public static final SqlType UNKNOWN = of(Kind.UNKNOWN);
 
   /** The families of types, and how a {@link Vector} holds each. */
@@ -56,7 +58,11 @@ public record SqlType(Kind kind, int precision, int scale, @Nullable SqlType ele
     /** A {@link Vector} of all the elements, in an {@link ObjectVector}. */
     ARRAY,
     /** A quoted literal or a parameter whose type is still open. Held like text. */
-    UNKNOWN
+    UNKNOWN,
+    /** Valid JSON as it was written, in a {@link BytesVector}. */
+    JSON,
+    /** A normalized {@link io.tidemark.types.json.Json} in an {@link ObjectVector}. */
+    JSONB
   }
 
   public static SqlType of(Kind kind) {

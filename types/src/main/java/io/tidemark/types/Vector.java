@@ -28,13 +28,23 @@ public abstract sealed class Vector
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> new LongVector();
       case REAL, DOUBLE -> new DoubleVector();
       case NUMERIC -> new DecimalVector();
-      case TEXT, VARCHAR, BYTEA, UUID, UNKNOWN -> new BytesVector();
-      case INTERVAL, ARRAY -> new ObjectVector();
+      case TEXT, VARCHAR, BYTEA, UUID, UNKNOWN, JSON -> new BytesVector();
+      case INTERVAL, ARRAY, JSONB -> new ObjectVector();
     };
   }
 
   public final boolean isNull(int row) {
     return nulls[row];
+  }
+
+  /** Returns about how many bytes a string, an array or a document takes. Others take none. */
+  public final long variableBytes(int row) {
+    if (this instanceof BytesVector strings && !nulls[row]) {
+      return strings.lengths[row];
+    }
+    return this instanceof ObjectVector objects && !nulls[row]
+        ? ObjectVector.bytesOf(objects.values[row])
+        : 0;
   }
 
   public final void setNull(int row) {

@@ -24,6 +24,8 @@ public enum WireType {
   TIMESTAMP(SqlType.Kind.TIMESTAMP, 1114, 1115, 8),
   TIMESTAMPTZ(SqlType.Kind.TIMESTAMPTZ, 1184, 1185, 8),
   INTERVAL(SqlType.Kind.INTERVAL, 1186, 1187, 16),
+  JSON(SqlType.Kind.JSON, 114, 199, -1),
+  JSONB(SqlType.Kind.JSONB, 3802, 3807, -1),
   OID(SqlType.Kind.INTEGER, 26, 1028, 4);
 
   private static final int UNSPECIFIED_OID = 0;

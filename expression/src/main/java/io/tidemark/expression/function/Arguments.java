@@ -1,5 +1,6 @@
 package io.tidemark.expression.function;
 
+import io.tidemark.types.json.Json;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One row's arguments as Java values, for functions that have no loop of their own. */
 final class Arguments {
-  /** Computes a Boolean, Long, Integer, Double, BigDecimal, String, byte[], Interval or array. */
+  /** Computes a Boolean, Long, Integer, Double, BigDecimal, String, byte[], Interval, Json or array. */
   interface Formula {
     @Nullable Object apply(Arguments arguments);
   }
@@ -77,6 +78,9 @@ final class Arguments {
           ((DecimalVector) result).set(row, limits.checked(Decimals.checked(exact)));
       case Number integer -> ((LongVector) result).values[row] = integer.longValue();
       case String text -> store(text.getBytes(StandardCharsets.UTF_8), result);
+      case Json json when result instanceof BytesVector texts ->
+          texts.set(row, json.bytes, json.from, json.length());
+      case Json json -> ((ObjectVector) result).values[row] = json.detached();
       case byte[] bytes -> ((BytesVector) result).set(row, bytes, 0, bytes.length);
       default -> ((ObjectVector) result).values[row] = value;
     }
@@ -100,6 +104,9 @@ final class Arguments {
       return IntStream.range(0, array.size)
           .mapToLong(i -> array.isNull(i) ? 0 : bytesOf(array, i))
           .sum();
+    }
+    if (vector instanceof ObjectVector objects && objects.values[row] instanceof Json json) {
+      return json.length();
     }
     return vector instanceof BytesVector strings ? strings.lengths[row] : Long.BYTES;
   }
@@ -147,6 +154,11 @@ final class Arguments {
 
   Interval interval(int index) {
     return (Interval) ((ObjectVector) vectors[index]).values[row];
+  }
+
+  /** Returns a json or a jsonb. */
+  Json json(int index) {
+    return JsonValues.at(vectors[index], row);
   }
 
   Vector array(int index) {

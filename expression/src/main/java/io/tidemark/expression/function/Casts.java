@@ -57,8 +57,11 @@ public final class Casts {
   }
 
   static Kernel kernel(SqlType from, SqlType to, Zone zone) {
-    if (isText(from) || isText(to)) {
+    if (isText(from) || isText(to) || JsonValues.isJson(to)) {
       return throughText(from, to, zone);
+    }
+    if (from.kind() == Kind.JSONB) {
+      return JsonValues.castTo(to);
     }
     return switch (to.kind()) {
       case BOOLEAN -> Arguments.kernel(a -> a.integer(0) != 0);

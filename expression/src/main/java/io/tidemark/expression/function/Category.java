@@ -22,7 +22,7 @@ enum Category {
       case DATE, TIMESTAMP, TIMESTAMPTZ -> DATETIME;
       case INTERVAL -> TIMESPAN;
       case ARRAY -> ARRAY;
-      case BYTEA, UUID -> OTHER;
+      case BYTEA, UUID, JSON, JSONB -> OTHER;
       case UNKNOWN -> UNKNOWN;
     };
   }

@@ -47,6 +47,12 @@ public final class Coercions {
     if (from.kind() == to.kind() || source == Category.UNKNOWN) {
       return CastContext.IMPLICIT;
     }
+    if (JsonValues.isJson(from) && JsonValues.isJson(to)) {
+      return CastContext.ASSIGNMENT;
+    }
+    if (from.kind() == Kind.JSONB && (target == Category.NUMBER || target == Category.BOOLEAN)) {
+      return CastContext.EXPLICIT;
+    }
     if (source == target && source != Category.OTHER) {
       return WIDENING.indexOf(from.kind()) <= WIDENING.indexOf(to.kind())
           ? CastContext.IMPLICIT

@@ -31,7 +31,11 @@ final class Concatenation {
   /** Text joins with any scalar, which is cast to text. */
   private static @Nullable Overload operator(List<SqlType> types) {
     if (types.stream().anyMatch(type -> type.kind() == Kind.ARRAY)) {
-      throw SqlException.unsupported("concatenating arrays");
+      return ArrayOperators.concatenation(types);
+    }
+    if (types.contains(SqlType.JSONB)
+        && types.stream().allMatch(type -> Coercions.allows(type, SqlType.JSONB, CastContext.IMPLICIT))) {
+      return null;
     }
     boolean hasText =
         types.stream().anyMatch(type -> Coercions.allows(type, TEXT, CastContext.IMPLICIT));

@@ -20,17 +20,18 @@ public final class Library {
   private static final Set<String> NOT_IMPLEMENTED =
       Set.of(
           """
-          array_agg array_append array_cat array_position array_prepend array_remove clock_timestamp
+          array_agg clock_timestamp
           convert_from convert_to decode encode format gen_random_uuid generate_series
-          json_build_object jsonb_build_object justify_days justify_hours justify_interval make_interval
+          justify_days justify_hours justify_interval make_interval
           make_time make_timestamp make_timestamptz nextval overlay pg_sleep quote_ident quote_literal random
           regexp_match regexp_matches regexp_split_to_array row_to_json string_agg
-          string_to_array timeofday to_date to_json to_jsonb to_number unnest width_bucket
+          string_to_array timeofday to_date to_number width_bucket
           acosd acosh array_dims array_fill array_lower array_ndims array_positions array_replace asind asinh atand atanh
           bit_count bit_length cosd cosh cot factorial gcd get_bit get_byte isfinite lcm min_scale normalize num_nonnulls
           num_nulls quote_nullable regexp_count regexp_instr regexp_like regexp_substr sha224 sha256 sha384 sha512 sind sinh
           statement_timestamp tand tanh to_ascii transaction_timestamp trim_scale unistr << >>
-          @> <@ && -> ->>\
+          @? @@ jsonb_insert jsonb_pretty jsonb_path_exists jsonb_path_match jsonb_path_query jsonb_path_query_array
+          jsonb_path_query_first jsonb_populate_record jsonb_populate_recordset json_populate_record json_object jsonb_object\
           """
               .split("\\s+"));
 
@@ -38,6 +39,11 @@ public final class Library {
     Comparisons.register(REGISTRY);
     Conditionals.register(REGISTRY);
     ArrayFunctions.register(REGISTRY);
+    ArrayOperators.register(REGISTRY);
+    JsonAccess.register(REGISTRY);
+    JsonContainment.register(REGISTRY);
+    JsonEdits.register(REGISTRY);
+    JsonValues.register(REGISTRY);
     IntegerArithmetic.register(REGISTRY);
     NumericArithmetic.register(REGISTRY);
     FloatArithmetic.register(REGISTRY);

@@ -70,7 +70,7 @@ public enum RowLimits {
     return exceeded("the text and the pattern take too long to match");
   }
 
-  private static SqlException exceeded(String message) {
+  static SqlException exceeded(String message) {
     return new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, message);
   }
 }

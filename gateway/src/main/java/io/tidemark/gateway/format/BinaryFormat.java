@@ -1,5 +1,6 @@
 package io.tidemark.gateway.format;
 
+import io.tidemark.types.json.Json;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -27,6 +28,7 @@ public final class BinaryFormat {
   private static final long EPOCH_DAY = 10_957;
 
   private static final int NULL_LENGTH = -1;
+  private static final int JSONB_VERSION = 1;
 
   private BinaryFormat() {}
 
@@ -72,6 +74,8 @@ public final class BinaryFormat {
       case BytesVector bytes -> out.writeBytes(bytes.data, bytes.starts[row], bytes.lengths[row]);
       case ObjectVector objects when objects.values[row] instanceof Interval interval ->
           out.writeLong(interval.micros()).writeInt(interval.days()).writeInt(interval.months());
+      case ObjectVector objects when objects.values[row] instanceof Json json ->
+          out.writeByte(JSONB_VERSION).writeBytes(json.bytes, json.from, json.length());
       case ObjectVector arrays ->
           writeArray(requireNonNull(type.element()), (Vector) arrays.values[row], out);
     }
@@ -110,7 +114,10 @@ public final class BinaryFormat {
       case DOUBLE -> ((DoubleVector) into).add(in.readDouble());
       case NUMERIC -> ((DecimalVector) into).add(BinaryNumerics.read(in));
       case BYTEA, UUID -> ((BytesVector) into).add(rest(in));
-      case TEXT, VARCHAR, UNKNOWN -> {
+      case TEXT, VARCHAR, UNKNOWN, JSON, JSONB -> {
+        if (type.kind() == SqlType.Kind.JSONB && in.readByte() != JSONB_VERSION) {
+          throw malformed(type);
+        }
         byte[] utf8 = rest(in);
         TextFormat.parse(type, utf8, 0, utf8.length, into);
       }

@@ -224,7 +224,7 @@ public final class CatalogRows {
       case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC -> 'N';
       case TEXT, VARCHAR, UNKNOWN -> 'S';
       case INTERVAL -> 'T';
-      case BYTEA, UUID -> 'U';
+      case BYTEA, UUID, JSON, JSONB -> 'U';
     };
   }
 

@@ -27,7 +27,7 @@ public final class RowBuffer {
     for (int i = 0, column = -1; i < needed.length; i++) {
       column = shape.needed().nextSetBit(column + 1);
       needed[i] = column;
-      if (columns[column] instanceof BytesVector) {
+      if (columns[column] instanceof BytesVector || columns[column] instanceof ObjectVector) {
         texts[textCount++] = column;
       }
     }
@@ -111,8 +111,7 @@ public final class RowBuffer {
   long stringBytes(Batch source, int row) {
     long bytes = 0;
     for (int column : strings) {
-      BytesVector values = (BytesVector) source.column(column);
-      bytes += values.nulls[row] ? 0 : values.lengths[row];
+      bytes += source.column(column).variableBytes(row);
     }
     return bytes;
   }
@@ -124,8 +123,8 @@ public final class RowBuffer {
       bytes += (long) size * FIXED_VALUE_BYTES;
       if (columns[column] instanceof BytesVector text) {
         bytes += text.used;
-      } else if (columns[column] instanceof ObjectVector) {
-        bytes += (long) size * OBJECT_VALUE_BYTES;
+      } else if (columns[column] instanceof ObjectVector objects) {
+        bytes += Math.max((long) size * OBJECT_VALUE_BYTES, objects.heldBytes);
       }
     }
     return bytes;

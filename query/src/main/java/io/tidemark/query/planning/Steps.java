@@ -1,5 +1,6 @@
 package io.tidemark.query.planning;
 
+import io.tidemark.types.SqlType;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -91,7 +92,7 @@ final class Steps {
             .mapToObj(plan.expressions()::get)
             .anyMatch(value ->
                 !(value instanceof Expr.ColumnRef)
-                    && Vector.of(value.type()) instanceof BytesVector);
+                    && (Vector.of(value.type()) instanceof BytesVector || value.type().equals(SqlType.JSONB)));
     return makesStrings ? execution -> new Rebatch(projected.create(execution), shape) : projected;
   }
 

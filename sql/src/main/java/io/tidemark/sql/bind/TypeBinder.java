@@ -28,7 +28,7 @@ public final class TypeBinder {
               .splitToList(
                   """
                   bigserial bit box bpchar char character cidr circle daterange inet int4range \
-                  int8range json jsonb jsonpath line lseg macaddr money name nchar numrange oid \
+                  int8range jsonpath line lseg macaddr money name nchar numrange oid \
                   path pg_lsn point polygon record regclass regnamespace regproc regtype serial \
                   serial2 serial4 serial8 smallserial time timetz tsquery tsrange tstzrange \
                   tsvector varbit xid xml\

@@ -40,7 +40,7 @@ record Correlation(Node outer, Node subquery) {
   private static boolean hasSeveralForms(SqlType type) {
     return switch (type.kind()) {
       case NUMERIC -> type.scale() == SqlType.ANY;
-      case REAL, DOUBLE, INTERVAL -> true;
+      case REAL, DOUBLE, INTERVAL, JSONB -> true;
       case ARRAY -> hasSeveralForms(requireNonNull(type.element()));
       default -> false;
     };

@@ -1,5 +1,7 @@
 package io.tidemark.types.codec;
 
+import io.tidemark.types.json.JsonWriter;
+import io.tidemark.types.json.Json;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.types.BytesVector;
@@ -50,7 +52,7 @@ public final class KeyCodec extends TupleCodec {
   public static boolean isLossless(SqlType type) {
     return switch (type.kind()) {
       case NUMERIC -> type.precision() != SqlType.ANY;
-      case REAL, DOUBLE, INTERVAL -> false;
+      case REAL, DOUBLE, INTERVAL, JSONB -> false;
       case ARRAY -> isLossless(requireNonNull(type.element()));
       default -> true;
     };
@@ -74,6 +76,9 @@ public final class KeyCodec extends TupleCodec {
     }
     if (column instanceof ObjectVector objects && objects.values[row] instanceof Vector array) {
       return IntStream.range(0, array.size).map(i -> 1 + maxBytes(array, i)).sum() + 1;
+    }
+    if (column instanceof ObjectVector objects && objects.values[row] instanceof Json json) {
+      return JsonKeys.maxBytes(json);
     }
     return 2 * Varints.MAX_BYTES;
   }
@@ -108,6 +113,9 @@ public final class KeyCodec extends TupleCodec {
     if (value instanceof Interval interval) {
       int next = Varints.write(data, at, Timestamps.spanDays(interval));
       return Varints.write(data, next, Timestamps.microsOfDay(interval.micros()));
+    }
+    if (value instanceof Json json) {
+      return JsonKeys.write(json, data, at);
     }
     Vector array = (Vector) value;
     Field element = elementOf(field);
@@ -167,6 +175,12 @@ public final class KeyCodec extends TupleCodec {
       int next = Varints.skip(data, at);
       ((ObjectVector) into).add(intervalOf(Varints.read(data, at), Varints.read(data, next)));
       return Varints.skip(data, next);
+    }
+    if (field.type().kind() == SqlType.Kind.JSONB) {
+      JsonWriter json = new JsonWriter();
+      int end = JsonKeys.read(data, at, json);
+      ((ObjectVector) into).add(json.toJson());
+      return end;
     }
     Field element = elementOf(field);
     Vector array = Vector.of(element.type());

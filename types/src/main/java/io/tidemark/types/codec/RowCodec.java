@@ -1,5 +1,6 @@
 package io.tidemark.types.codec;
 
+import io.tidemark.types.json.Json;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
@@ -20,7 +21,7 @@ import java.util.stream.IntStream;
  * Rows: compact strings that decode to exactly the values that were encoded.
  *
  * <p>NULL is the byte 00. Integers and a double's bits are {@link Varints}. A numeric is its scale
- * and unscaled value, or a negated scale and two's complement bytes. Bytes and arrays follow their
+ * and unscaled value, or a negated scale and two's complement bytes. Bytes, JSON and arrays follow their
  * length.
  */
 public final class RowCodec extends TupleCodec {
@@ -105,6 +106,9 @@ public final class RowCodec extends TupleCodec {
     if (column instanceof ObjectVector objects && objects.values[row] instanceof Vector array) {
       return Varints.MAX_BYTES + IntStream.range(0, array.size).map(i -> maxBytes(array, i)).sum();
     }
+    if (column instanceof ObjectVector objects && objects.values[row] instanceof Json json) {
+      return Varints.MAX_BYTES + json.length();
+    }
     return 3 * Varints.MAX_BYTES;
   }
 
@@ -141,6 +145,9 @@ public final class RowCodec extends TupleCodec {
     if (value instanceof Interval(int months, int days, long micros)) {
       return Varints.write(
           data, Varints.write(data, Varints.write(data, at, months), days), micros);
+    }
+    if (value instanceof Json json) {
+      return writeBytes(json.bytes, json.from, json.length(), data, at);
     }
     Vector array = (Vector) value;
     Field element = elementOf(field);
@@ -198,6 +205,10 @@ public final class RowCodec extends TupleCodec {
           .add(new Interval((int) head, (int) Varints.read(data, at), Varints.read(data, next)));
       return Varints.skip(data, next);
     }
+    if (field.type().kind() == SqlType.Kind.JSONB) {
+      ((ObjectVector) into).add(Json.of(Arrays.copyOfRange(data, at, at + (int) head)));
+      return at + (int) head;
+    }
     Field element = elementOf(field);
     Vector array = Vector.of(element.type());
     for (long i = 0; i < head; i++) {
@@ -215,7 +226,7 @@ public final class RowCodec extends TupleCodec {
     int next = Varints.skip(data, at);
     return switch (field.type().kind()) {
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ, REAL, DOUBLE -> next;
-      case TEXT, VARCHAR, BYTEA, UUID, UNKNOWN -> next + (int) Varints.read(data, at);
+      case TEXT, VARCHAR, BYTEA, UUID, UNKNOWN, JSON, JSONB -> next + (int) Varints.read(data, at);
       case NUMERIC ->
           Varints.skip(data, next)
               + (Varints.read(data, at) < 0 ? (int) Varints.read(data, next) : 0);

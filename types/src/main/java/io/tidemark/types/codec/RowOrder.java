@@ -1,5 +1,6 @@
 package io.tidemark.types.codec;
 
+import io.tidemark.types.json.Json;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
@@ -86,6 +87,9 @@ public final class RowOrder {
       return order != 0
           ? order
           : Long.compare(Timestamps.microsOfDay(x.micros()), Timestamps.microsOfDay(y.micros()));
+    }
+    if (a instanceof Json x && b instanceof Json y) {
+      return JsonKeys.compare(x, y);
     }
     Vector x = (Vector) a;
     Vector y = (Vector) b;

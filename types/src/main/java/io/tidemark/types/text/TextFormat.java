@@ -1,5 +1,7 @@
 package io.tidemark.types.text;
 
+import io.tidemark.types.json.JsonParser;
+import io.tidemark.types.json.Json;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.types.BytesVector;
@@ -56,6 +58,11 @@ public final class TextFormat {
           ((LongVector) into).add(DateTimeText.parseTimestamp(type, utf8, offset, end, zone));
       case UUID -> BinaryText.parseUuid(utf8, offset, end, (BytesVector) into);
       case BYTEA -> BinaryText.parseBytea(utf8, offset, end, (BytesVector) into);
+      case JSONB -> ((ObjectVector) into).add(JsonParser.normalize(utf8, offset, end));
+      case JSON -> {
+        JsonParser.check(utf8, offset, end);
+        ((BytesVector) into).add(utf8, offset, length);
+      }
       case BOOLEAN -> ((LongVector) into).add(parseBoolean(utf8, offset, end) ? 1 : 0);
       case REAL, DOUBLE ->
           ((DoubleVector) into).add(NumberText.parseFloat(type, utf8, offset, end));
@@ -106,7 +113,11 @@ public final class TextFormat {
     switch (type.kind()) {
       case SMALLINT, INTEGER, BIGINT -> NumberText.format(longAt(vector, row), 0, into);
       case NUMERIC -> NumberText.format((DecimalVector) vector, row, into);
-      case TEXT, VARCHAR, UNKNOWN -> into.addFrom(vector, row);
+      case TEXT, VARCHAR, UNKNOWN, JSON -> into.addFrom(vector, row);
+      case JSONB -> {
+        Json value = (Json) ((ObjectVector) vector).values[row];
+        into.add(value.bytes, value.from, value.length());
+      }
       case BOOLEAN -> into.add(longAt(vector, row) != 0 ? "t" : "f");
       case REAL, DOUBLE ->
           into.add(NumberText.formatFloat(type, ((DoubleVector) vector).values[row]));

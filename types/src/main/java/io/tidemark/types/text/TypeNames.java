@@ -54,6 +54,8 @@ public final class TypeNames {
           case "character varying", "varchar" -> SqlType.of(SqlType.Kind.VARCHAR);
           case "bytea" -> SqlType.BYTEA;
           case "uuid" -> SqlType.UUID;
+          case "json" -> SqlType.JSON;
+          case "jsonb" -> SqlType.JSONB;
           case "date" -> SqlType.DATE;
           case "timestamp without time zone", "timestamp" -> SqlType.TIMESTAMP;
           case "timestamp with time zone", "timestamptz" -> SqlType.TIMESTAMPTZ;
