@@ -48,6 +48,7 @@ record NaiveRel(Engine engine) {
               .flatMap(row -> Collections.nCopies(Integer.parseInt(row.get(times)), row).stream())
               .toList();
       case Rel.TopN topN -> top(topN);
+      case Rel.Unnest _ -> throw new AssertionError("PostgreSQL is the reference for unnesting");
       case Rel.Sort(var input, var order, var offset, var limit) ->
           top(
               new Rel.TopN(

@@ -77,7 +77,12 @@ public final class Zoning {
       case "age" -> call(name, Expr.map(arguments, value -> cast(value, TIMESTAMP, zone)));
       case "concat", "concat_ws" ->
           call(name, Expr.map(arguments, value -> cast(value, TEXT, zone)));
-      case "to_json", "to_jsonb", "json_build_array", "jsonb_build_array", "json_build_object", "jsonb_build_object" ->
+      case "to_json",
+          "to_jsonb",
+          "json_build_array",
+          "jsonb_build_array",
+          "json_build_object",
+          "jsonb_build_object" ->
           call(name, Expr.map(arguments, value -> asJson(value, zone)));
       case "array_to_json" -> call("to_json", asJson(arguments.getFirst(), zone));
       case "array_to_string" ->

@@ -1,8 +1,11 @@
 package io.tidemark.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -140,6 +143,22 @@ public sealed interface Rel {
 
   /** Each row as often as a bigint column says, which is not negative. */
   record Repeat(Rel input, int times) implements Unary {}
+
+  /**
+   * Each row once for each position in its longest array. An element, or NULL past its end, takes
+   * the place of each of the arrays, and the position follows as a bigint that counts from 1.
+   *
+   * @param outer whether a row without elements is kept, with NULLs
+   */
+  record Unnest(Rel input, List<Integer> arrays, boolean outer) implements Unary {
+    @Override
+    public List<SqlType> types() {
+      List<SqlType> types = new ArrayList<>(input.types());
+      arrays.forEach(array -> types.set(array, requireNonNull(types.get(array).element())));
+      types.add(SqlType.BIGINT);
+      return List.copyOf(types);
+    }
+  }
 
   /** How {@link TopN} numbers rows that tie. */
   enum Ranking {

@@ -49,6 +49,7 @@ public final class Rels {
       case Rel.Project project ->
           new Rel.Project(inputs.getFirst(), Expr.map(project.expressions(), change));
       case Rel.Repeat repeat -> new Rel.Repeat(inputs.getFirst(), repeat.times());
+      case Rel.Unnest unnest -> new Rel.Unnest(inputs.getFirst(), unnest.arrays(), unnest.outer());
       case Rel.Union _ -> new Rel.Union(inputs);
       case Rel.Aggregate group -> new Rel.Aggregate(inputs.getFirst(), group.keys(), group.calls());
       case Rel.Join join ->
@@ -87,7 +88,8 @@ public final class Rels {
       case Rel.Join join -> Stream.ofNullable(join.condition()).toList();
       case Rel.Sort sort ->
           Stream.concat(Stream.ofNullable(sort.offset()), Stream.ofNullable(sort.limit())).toList();
-      case Rel.Scan _, Rel.Union _, Rel.Aggregate _, Rel.TopN _, Rel.Repeat _ -> List.of();
+      case Rel.Scan _, Rel.Union _, Rel.Aggregate _, Rel.TopN _, Rel.Repeat _, Rel.Unnest _ ->
+          List.of();
     };
   }
 }

@@ -10,6 +10,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.plan.SortKey;
 import io.tidemark.sql.logical.Exprs;
+import io.tidemark.types.ObjectVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
@@ -56,6 +57,8 @@ final class Interpreter {
           run(input).stream()
               .flatMap(row -> Collections.nCopies(Integer.parseInt(row.get(times)), row).stream())
               .toList();
+      case Rel.Unnest unnest ->
+          run(unnest.input()).stream().flatMap(row -> unnest(unnest, row).stream()).toList();
       case Rel.TopN top -> topN(top);
       case Rel.Sort sort ->
           run(sort.input()).stream()
@@ -64,6 +67,29 @@ final class Interpreter {
               .limit(count(sort.limit(), Long.MAX_VALUE))
               .toList();
     };
+  }
+
+  private static List<List<String>> unnest(Rel.Unnest unnest, List<String> row) {
+    List<SqlType> types = unnest.input().types();
+    List<List<String>> rows = new ArrayList<>();
+    for (int position = 0; ; position++) {
+      List<String> next = new ArrayList<>(row);
+      boolean any = false;
+      for (int column : unnest.arrays()) {
+        String text = row.get(column) == null ? "{}" : row.get(column);
+        Vector array =
+            (Vector) ((ObjectVector) TextFormat.parse(types.get(column), text)).values[0];
+        boolean has = position < array.size;
+        next.set(
+            column, has ? TextFormat.format(types.get(column).element(), array, position) : null);
+        any |= has;
+      }
+      next.add(any ? Integer.toString(position + 1) : null);
+      if (!any) {
+        return rows.isEmpty() && unnest.outer() ? List.of(next) : rows;
+      }
+      rows.add(next);
+    }
   }
 
   private long count(Expr count, long absent) {

@@ -39,6 +39,7 @@ final class PlanText {
                   join.nullsMatch() ? "same" : "=",
                   join.rightKeys(),
                   join.condition() == null ? "" : " and " + of(join.condition()));
+      case Rel.Unnest unnest -> "unnest " + unnest.arrays();
       case Rel.Repeat repeat -> "repeat by " + repeat.times();
       case Rel.TopN top ->
           "top %d after %d per %s by %s"

@@ -52,7 +52,7 @@ class PostgresAgreementTest {
   }
 
   static Stream<String> written() {
-    return Resources.lines("agreeing.sql");
+    return Stream.concat(Resources.lines("agreeing.sql"), Resources.lines("nested.sql"));
   }
 
   static Stream<String> generated() {

@@ -10,3 +10,9 @@ INSERT INTO item VALUES
   (1, 'lamp', true, '2026-01-01 10:30:00+00', 1.5, 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'),
   (2, 'desk', false, '2026-02-03 04:05:06+00', 20, NULL),
   (3, 'a_b', NULL, NULL, NULL, NULL);
+CREATE TABLE doc (id integer PRIMARY KEY, j jsonb, raw json, tags text[], n integer[]);
+INSERT INTO doc VALUES
+  (1, '{"buyer": {"id": 7, "name": "Ann \"A\" \u00e9"}, "lines": [{"sku": "a", "qty": 2, "price": 1.50}, {"sku": "b", "qty": 1, "price": 1e1, "opts": ["x", null]}], "gift": true}', '{"b": 1, "a" : [1,  2], "b": "\u0041"}', '{red,"light blue",NULL}', '{3,1,2}'),
+  (2, '{"buyer": {"id": 8}, "lines": [], "gift": null}', ' [1, {"k": null}] ', '{}', '{2}'),
+  (3, '{"buyer": null, "lines": [{"sku": "a", "qty": 5}]}', '"s"', '{red}', NULL),
+  (4, NULL, NULL, NULL, '{}');

@@ -3,7 +3,10 @@ package io.tidemark.types;
 import io.tidemark.types.json.Json;
 import java.util.Arrays;
 
-/** Values that are never changed once made and that no hot path touches: intervals, arrays and jsonb. */
+/**
+ * Values that are never changed once made and that no hot path touches: intervals, arrays and
+ * jsonb.
+ */
 public final class ObjectVector extends Vector {
   private static final int OBJECT_BYTES = 48;
   private static final int ELEMENT_BYTES = 10;

@@ -62,6 +62,9 @@ public sealed interface Node {
   /** Extends each row by each of many constant rows. Its table is its backlog. */
   record Expanding(Input input, Rel.Values constants, TableId table) implements Unary {}
 
+  /** Repeats each row for the elements of its arrays. Its table is its backlog. */
+  record Unnesting(Input input, Rel.Unnest unnest, TableId table) implements Unary {}
+
   /** Lets through the rows of each shard that have a chance in a top-N over all shards. */
   record Sifting(Input input, Rel.TopN topN, TableId table) implements Top {}
 

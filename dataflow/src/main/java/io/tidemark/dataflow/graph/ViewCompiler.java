@@ -230,6 +230,7 @@ final class ViewCompiler {
               .or(() -> ConstantJoin.of(join).map(this::copies))
               .orElseGet(() -> List.of(joining(join)));
       case Rel.Repeat repeat -> List.of(repeating(repeat));
+      case Rel.Unnest unnest -> List.of(unnesting(unnest));
       case Rel.TopN topN -> List.of(ranking(topN));
       case Rel.Sort _ ->
           throw SqlException.unsupported("OFFSET or LIMIT of this form in a materialized view");
@@ -390,6 +391,14 @@ final class ViewCompiler {
   private static boolean hasOneRowPerKey(Input side) {
     List<Integer> uniqueKey = side.traits().uniqueKey();
     return uniqueKey != null && side.placement().shardColumns().containsAll(uniqueKey);
+  }
+
+  private Edge unnesting(Rel.Unnest unnest) {
+    Input input = new Input(edges(unnest.input()), new Placement.Scattered());
+    return add(
+        new Node.Unnesting(input, unnest, newTable(false)),
+        unnest.types(),
+        new Traits(input.placement(), null, input.traits().retractable()));
   }
 
   private Edge repeating(Rel.Repeat repeat) {

@@ -9,6 +9,7 @@ import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,16 +90,26 @@ public final class Backlog {
 
   /** Adds a side's changes. Retractions go first, so that unique keys stay unique. */
   void add(int side, Changes changes, ShardWriter state) {
+    add(side, changes, _ -> 0, Long.MAX_VALUE, state);
+  }
+
+  /** Does the same, and also ends an entry once its changes have reached some cost. */
+  void add(int side, Changes changes, IntToLongFunction costs, long maxCost, ShardWriter state) {
     BytesVector entry = new BytesVector();
     for (int sign : new int[] {-1, 1}) {
       for (int change = 0; change < changes.size(); ) {
         int length = 0;
+        long cost = 0;
         for (int count = 0;
-            change < changes.size() && count < MAX_ENTRY_ROWS && length < MAX_ENTRY_BYTES;
+            change < changes.size()
+                && count < MAX_ENTRY_ROWS
+                && length < MAX_ENTRY_BYTES
+                && cost < maxCost;
             change++) {
           if (Long.signum(changes.weights[change]) == sign) {
             length =
                 Bucket.append(entry, length, changes.weights[change], 0, changes.rows(), change, 0);
+            cost += costs.applyAsLong(change);
             count++;
           }
         }

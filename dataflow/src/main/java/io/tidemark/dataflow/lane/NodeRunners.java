@@ -12,6 +12,7 @@ import io.tidemark.dataflow.join.BoundFilter;
 import io.tidemark.dataflow.join.Expansion;
 import io.tidemark.dataflow.join.JoinOperator;
 import io.tidemark.dataflow.join.PacedJoin;
+import io.tidemark.dataflow.join.PacedUnnest;
 import io.tidemark.dataflow.layout.GroupReader;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.Exprs;
@@ -68,6 +69,7 @@ record NodeRunners(
       case Node.Listing node -> new ListingRunner(task, node);
       case Node.Ranking node -> node.hasLostRows() ? refusal(node) : ranking(node);
       case Node.Bounding node -> bounding(node);
+      case Node.Unnesting node -> unnesting(task.view(), node);
       case Node.Expanding node -> expanding(node);
     };
   }
@@ -92,7 +94,7 @@ record NodeRunners(
       case Node.Joining join -> Backlog.exists(join.backlog(), state);
       case Node.Bounding bounding ->
           Lag.exists(ViewGraph.lagTable(bounding.tables().rows()), state);
-      case Node.Ranking _, Node.Expanding _ ->
+      case Node.Ranking _, Node.Expanding _, Node.Unnesting _ ->
           Lag.exists(ViewGraph.lagTable(((Node.Unary) node).table()), state);
       default -> false;
     };
@@ -173,6 +175,24 @@ record NodeRunners(
     return (turn, inputs, audience) ->
         lag.note(
             expansion.process(inputs.getFirst(), turn.state(), audience::publish),
+            turn.timeMicros(),
+            turn.state());
+  }
+
+  private NodeRunner unnesting(RelationId view, Node.Unnesting node) {
+    List<SqlType> types = node.input().types();
+    PacedUnnest unnest =
+        new PacedUnnest(
+            node.unnest(),
+            node.table(),
+            new Allowance(fanOut, view),
+            (rows, row, error) ->
+                errors.add(
+                    view, error, () -> ErrorLog.describe(types, rows, row), rows.weight(row)));
+    Lag lag = lagOf(node.table());
+    return (turn, inputs, audience) ->
+        lag.note(
+            unnest.process(inputs.getFirst(), turn.state(), audience::publish),
             turn.timeMicros(),
             turn.state());
   }

@@ -82,6 +82,7 @@ final class Passes {
           Node.Appending _,
           Node.Repeating _,
           Node.Expanding _,
+          Node.Unnesting _,
           Node.Expiring _ ->
           Partitioner.byWholeKey(parts);
       default -> Wiring.byShardColumns(input, parts);

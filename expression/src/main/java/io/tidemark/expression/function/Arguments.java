@@ -1,6 +1,5 @@
 package io.tidemark.expression.function;
 
-import io.tidemark.types.json.Json;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
@@ -9,6 +8,7 @@ import io.tidemark.types.Interval;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.Vector;
+import io.tidemark.types.json.Json;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.function.ToLongFunction;
@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One row's arguments as Java values, for functions that have no loop of their own. */
 final class Arguments {
-  /** Computes a Boolean, Long, Integer, Double, BigDecimal, String, byte[], Interval, Json or array. */
+  /**
+   * Computes a Boolean, Long, Integer, Double, BigDecimal, String, byte[], Interval, Json or array.
+   */
   interface Formula {
     @Nullable Object apply(Arguments arguments);
   }

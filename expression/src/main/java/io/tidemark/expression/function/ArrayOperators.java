@@ -55,7 +55,8 @@ final class ArrayOperators {
     List<Boolean> arrays = List.of(leftArray, rightArray);
     if (types.size() != 2
         || IntStream.range(0, 2)
-            .anyMatch(i -> arrays.get(i) ? !mayBeArray(types.get(i)) : types.get(i).element() != null)) {
+            .anyMatch(
+                i -> arrays.get(i) ? !mayBeArray(types.get(i)) : types.get(i).element() != null)) {
       return null;
     }
     SqlType element =
@@ -103,7 +104,8 @@ final class ArrayOperators {
                 return null;
               }
               Vector array = a.array(0);
-              IntPredicate equal = i -> RowOrder.compareNullsLast(array, i, a.vector(1), a.row()) == 0;
+              IntPredicate equal =
+                  i -> RowOrder.compareNullsLast(array, i, a.vector(1), a.row()) == 0;
               if (!removes) {
                 return indexes(array).filter(equal).mapToObj(i -> i + 1).findFirst().orElse(null);
               }

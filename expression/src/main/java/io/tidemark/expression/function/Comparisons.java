@@ -27,7 +27,8 @@ final class Comparisons {
     List<List<SqlType>> pairs = new ArrayList<>(FloatArithmetic.PAIRS);
     for (Kind kind :
         EnumSet.complementOf(
-            EnumSet.of(Kind.REAL, Kind.DOUBLE, Kind.VARCHAR, Kind.ARRAY, Kind.UNKNOWN, Kind.JSON))) {
+            EnumSet.of(
+                Kind.REAL, Kind.DOUBLE, Kind.VARCHAR, Kind.ARRAY, Kind.UNKNOWN, Kind.JSON))) {
       pairs.add(List.of(SqlType.of(kind), SqlType.of(kind)));
     }
     for (Comparison comparison : Comparison.values()) {

@@ -5,7 +5,6 @@ import static io.tidemark.types.SqlType.TEXT;
 
 import io.tidemark.expression.CastContext;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
 import io.tidemark.types.Vector;
@@ -34,7 +33,8 @@ final class Concatenation {
       return ArrayOperators.concatenation(types);
     }
     if (types.contains(SqlType.JSONB)
-        && types.stream().allMatch(type -> Coercions.allows(type, SqlType.JSONB, CastContext.IMPLICIT))) {
+        && types.stream()
+            .allMatch(type -> Coercions.allows(type, SqlType.JSONB, CastContext.IMPLICIT))) {
       return null;
     }
     boolean hasText =

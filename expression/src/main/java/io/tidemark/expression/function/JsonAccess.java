@@ -131,7 +131,8 @@ final class JsonAccess {
   }
 
   private static @Nullable Overload extractPath(SqlType type, SqlType result, List<SqlType> given) {
-    List<SqlType> parameters = new ArrayList<>(Collections.nCopies(Math.max(2, given.size()), TEXT));
+    List<SqlType> parameters =
+        new ArrayList<>(Collections.nCopies(Math.max(2, given.size()), TEXT));
     parameters.set(0, type);
     if (given.size() < 2
         || !IntStream.range(0, given.size())

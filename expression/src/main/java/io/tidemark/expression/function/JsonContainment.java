@@ -1,12 +1,12 @@
 package io.tidemark.expression.function;
 
-import io.tidemark.types.SqlType;
 import static io.tidemark.expression.function.JsonAccess.TEXTS;
 import static io.tidemark.types.SqlType.BOOLEAN;
 import static io.tidemark.types.SqlType.JSONB;
 import static io.tidemark.types.SqlType.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.types.SqlType;
 import io.tidemark.types.json.Json;
 import java.util.HashMap;
 import java.util.List;
@@ -29,8 +29,10 @@ final class JsonContainment {
     registry.add("@>", pair, BOOLEAN, a -> contains(a.json(0), a.json(1), a.limits()));
     registry.add("<@", pair, BOOLEAN, a -> contains(a.json(1), a.json(0), a.limits()));
     registry.add("?", List.of(JSONB, TEXT), BOOLEAN, a -> names(a.json(0)).contains(a.text(1)));
-    registry.add("?|", List.of(JSONB, TEXTS), BOOLEAN, a -> wanted(a).anyMatch(names(a.json(0))::contains));
-    registry.add("?&", List.of(JSONB, TEXTS), BOOLEAN, a -> wanted(a).allMatch(names(a.json(0))::contains));
+    registry.add(
+        "?|", List.of(JSONB, TEXTS), BOOLEAN, a -> wanted(a).anyMatch(names(a.json(0))::contains));
+    registry.add(
+        "?&", List.of(JSONB, TEXTS), BOOLEAN, a -> wanted(a).allMatch(names(a.json(0))::contains));
     // JDBC takes a question mark for a parameter, so its users call these.
     registry.alias("jsonb_exists", "?");
     registry.alias("jsonb_exists_any", "?|");
@@ -54,7 +56,7 @@ final class JsonContainment {
 
   private static boolean contains(Json whole, Json part, RowLimits limits) {
     JsonContainment test = new JsonContainment(limits.steps(whole.length() + part.length()));
-    return whole.type() == Json.Type.ARRAY && part.isScalar()
+    return (whole.type() == Json.Type.ARRAY && part.isScalar())
         ? test.hasElements(whole.elements(), List.of(part))
         : test.contains(whole, part);
   }

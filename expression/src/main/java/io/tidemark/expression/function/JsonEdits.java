@@ -28,10 +28,14 @@ final class JsonEdits {
     registry.add("||", List.of(JSONB, JSONB), JSONB, a -> joined(a.json(0), a.json(1)));
     registry.add("-", List.of(JSONB, TEXT), JSONB, a -> without(a.json(0), List.of(a.bytes(1))));
     registry.add(
-        "-", List.of(JSONB, TEXTS), JSONB, a -> without(a.json(0), JsonAccess.presentTexts(a.array(1))));
+        "-",
+        List.of(JSONB, TEXTS),
+        JSONB,
+        a -> without(a.json(0), JsonAccess.presentTexts(a.array(1))));
     registry.add("-", List.of(JSONB, INTEGER), JSONB, JsonEdits::withoutElement);
     registry.add("#-", List.of(JSONB, TEXTS), JSONB, a -> setPath(a, null, false));
-    registry.add("jsonb_set", List.of(JSONB, TEXTS, JSONB), JSONB, a -> setPath(a, a.json(2), true));
+    registry.add(
+        "jsonb_set", List.of(JSONB, TEXTS, JSONB), JSONB, a -> setPath(a, a.json(2), true));
     registry.add(
         "jsonb_set",
         List.of(JSONB, TEXTS, JSONB, BOOLEAN),
@@ -43,7 +47,8 @@ final class JsonEdits {
   private static Json joined(Json left, Json right) {
     return JsonParser.normalize(
         left.type() == Json.Type.OBJECT && right.type() == Json.Type.OBJECT
-            ? JsonWriter.objectOf(Stream.concat(left.members().stream(), right.members().stream()).toList())
+            ? JsonWriter.objectOf(
+                Stream.concat(left.members().stream(), right.members().stream()).toList())
             : JsonWriter.arrayOf(Stream.concat(asElements(left), asElements(right)).toList()));
   }
 
@@ -53,7 +58,9 @@ final class JsonEdits {
 
   private static Json without(Json json, List<byte[]> names) {
     Set<String> strings =
-        names.stream().map(name -> JsonWriter.stringOf(name).toString()).collect(Collectors.toSet());
+        names.stream()
+            .map(name -> JsonWriter.stringOf(name).toString())
+            .collect(Collectors.toSet());
     return switch (json.type()) {
       case OBJECT ->
           JsonWriter.objectOf(

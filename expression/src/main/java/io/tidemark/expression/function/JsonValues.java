@@ -29,32 +29,40 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between JSON and the values of other types. */
 final class JsonValues {
-  private static final Pattern WHOLE_HOURS = Pattern.compile("(?<=:\\d\\d[.\\d]{0,7}[-+]\\d\\d)(?= BC|$)");
+  private static final Pattern WHOLE_HOURS =
+      Pattern.compile("(?<=:\\d\\d[.\\d]{0,7}[-+]\\d\\d)(?= BC|$)");
 
   private JsonValues() {}
 
   static void register(Registry registry) {
     for (SqlType type : List.of(JSON, JSONB)) {
       String name = TypeNames.of(type);
-      registry.addGeneric("to_" + name, types -> types.size() == 1 ? converting(type, types) : null);
+      registry.addGeneric(
+          "to_" + name, types -> types.size() == 1 ? converting(type, types) : null);
       registry.addGeneric(name + "_build_array", types -> building(type, types, false));
       registry.addGeneric(name + "_build_object", types -> building(type, types, true));
+      // The aggregates collect an array of json, and these finish it.
+      List<SqlType> parts = List.of(SqlType.arrayOf(JSON));
       registry.add(
-          "(json array)",
-          overload(List.of(SqlType.arrayOf(type)), type, (a, out) -> writeArray(type, a.array(0), ", ", Zone.UTC, out)));
-      registry.add(
-          "(json object)", overload(List.of(SqlType.arrayOf(type)), type, JsonValues::writeMerged));
+          "(" + name + "_agg)",
+          overload(parts, type, (a, out) -> writeArray(JSON, a.array(0), ", ", Zone.UTC, out)));
+      registry.add("(" + name + "_object_agg)", overload(parts, type, JsonValues::writeMerged));
     }
     registry.addGeneric(
         "array_to_json",
-        types -> types.size() == 1 && types.getFirst().element() != null ? converting(JSON, types) : null);
+        types ->
+            types.size() == 1 && types.getFirst().element() != null
+                ? converting(JSON, types)
+                : null);
     registry.addGeneric(
         "to_json" + Zoning.IN_ZONE,
         types ->
             overload(
                 types,
                 JSON,
-                (a, out) -> write(types.getFirst(), a.vector(0), a.row(), Zone.ofArgument(a.text(1)), out)));
+                (a, out) ->
+                    write(
+                        types.getFirst(), a.vector(0), a.row(), Zone.ofArgument(a.text(1)), out)));
   }
 
   static boolean isJson(SqlType type) {
@@ -87,7 +95,8 @@ final class JsonValues {
         Json value = at(arguments[0], rows[i]);
         if (value.type() != (truth ? Json.Type.BOOLEAN : Json.Type.NUMBER)) {
           throw JsonAccess.invalid(
-              "cannot cast jsonb %s to type %s".formatted(JsonAccess.nameOf(value), TypeNames.of(type)));
+              "cannot cast jsonb %s to type %s"
+                  .formatted(JsonAccess.nameOf(value), TypeNames.of(type)));
         } else if (truth) {
           ((LongVector) result).values[rows[i]] = value.isTrue() ? 1 : 0;
         } else {
@@ -106,7 +115,8 @@ final class JsonValues {
           SqlState.DATATYPE_MISMATCH,
           "could not determine polymorphic type because input has type unknown");
     }
-    return overload(types, result, (a, out) -> write(types.getFirst(), a.vector(0), a.row(), Zone.UTC, out));
+    return overload(
+        types, result, (a, out) -> write(types.getFirst(), a.vector(0), a.row(), Zone.UTC, out));
   }
 
   private static Overload building(SqlType result, List<SqlType> given, boolean object) {

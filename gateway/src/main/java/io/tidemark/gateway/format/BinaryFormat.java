@@ -1,6 +1,5 @@
 package io.tidemark.gateway.format;
 
-import io.tidemark.types.json.Json;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -18,6 +17,7 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.Vector;
 import io.tidemark.types.WireType;
+import io.tidemark.types.json.Json;
 import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.text.TypeNames;
 import java.util.UUID;

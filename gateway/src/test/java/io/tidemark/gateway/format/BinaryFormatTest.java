@@ -23,6 +23,16 @@ class BinaryFormatTest {
   }
 
   @Test
+  void json() {
+    check(SqlType.JSONB, "[1, 2]", "015b312c20325d");
+    check(SqlType.JSON, "[1,2]", "5b312c325d");
+    check(
+        SqlType.arrayOf(SqlType.JSONB),
+        "{1}",
+        "000000010000000000000eda0000000100000001000000020131");
+  }
+
+  @Test
   void times() {
     check(SqlType.TIMESTAMPTZ, "1999-12-31 23:59:59.5+00", "fffffffffff85ee0");
     check(SqlType.DATE, "2027-01-04", "00002689");

@@ -188,6 +188,7 @@ final class Planner {
       case Rel.Project _ -> "Project";
       case Rel.Aggregate _ -> "Aggregate";
       case Rel.TopN _ -> "Rank";
+      case Rel.Unnest _ -> "Unnest";
       case Rel.Repeat _ -> "Repeat";
       case Rel.Sort sort when sort.order().isEmpty() ->
           sort.limit() == null && sort.offset() == null ? "Keep order" : "Limit";

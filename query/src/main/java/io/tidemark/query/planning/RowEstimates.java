@@ -16,6 +16,7 @@ final class RowEstimates {
   private static final double SYSTEM_ROWS = 100;
   private static final double LOOKUP_ROWS = 10;
   private static final double LIMIT_ROWS = 100;
+  private static final double ARRAY_ELEMENTS = 10;
   private static final double KEPT_SHARE = 0.1;
 
   private final Catalog catalog;
@@ -35,6 +36,7 @@ final class RowEstimates {
       case Rel.Scan scan -> of(scan.relation());
       case Rel.Values values -> values.rows().size();
       case Rel.Filter filter -> of(filter.input()) * KEPT_SHARE;
+      case Rel.Unnest unnest -> of(unnest.input()) * ARRAY_ELEMENTS;
       case Rel.Repeat repeat -> of(repeat.input());
       case Rel.Project project -> of(project.input());
       case Rel.Union union -> union.inputs().stream().mapToDouble(this::of).sum();

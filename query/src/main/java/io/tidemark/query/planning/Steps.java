@@ -1,6 +1,5 @@
 package io.tidemark.query.planning;
 
-import io.tidemark.types.SqlType;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -17,7 +16,9 @@ import io.tidemark.query.operator.RowWindow;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.query.operator.Slice;
 import io.tidemark.query.operator.Sorter;
+import io.tidemark.query.operator.Unnest;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.Field;
 import java.util.ArrayList;
@@ -47,6 +48,7 @@ final class Steps {
                   .toList());
       case Rel.Sort sort -> with(needed, sort.order().stream().map(SortKey::column).toList());
       case Rel.Repeat repeat -> with(needed, List.of(repeat.times()));
+      case Rel.Unnest unnest -> with(needed.get(0, unnest.input().types().size()), unnest.arrays());
       case Rel.TopN top -> Shape.whole(top.input().types()).needed();
     };
   }
@@ -79,6 +81,8 @@ final class Steps {
         yield execution ->
             new Slice(execution, sorted.create(execution), RowWindow.of(execution, sort), shape);
       }
+      case Rel.Unnest unnest ->
+          execution -> new Unnest(execution, input.create(execution), unnest, shape);
       case Rel.TopN top -> rank(top, input);
       case Rel.Repeat repeat -> execution -> new Repeat(input.create(execution), repeat.times());
     };
@@ -92,7 +96,8 @@ final class Steps {
             .mapToObj(plan.expressions()::get)
             .anyMatch(value ->
                 !(value instanceof Expr.ColumnRef)
-                    && (Vector.of(value.type()) instanceof BytesVector || value.type().equals(SqlType.JSONB)));
+                    && (Vector.of(value.type()) instanceof BytesVector
+                        || value.type().equals(SqlType.JSONB)));
     return makesStrings ? execution -> new Rebatch(projected.create(execution), shape) : projected;
   }
 

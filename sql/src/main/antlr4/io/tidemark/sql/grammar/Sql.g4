@@ -157,9 +157,10 @@ joinKind: side='inner' | side=('left' | 'right' | 'full') 'outer'?;
 
 fromPrimary
   : qualifiedName alias?                                                      # namedTable
-  | '(' query ')' alias?                                                      # derivedTable
+  | lateral='lateral'? '(' query ')' alias?                                   # derivedTable
   | '(' from ')' alias?                                                       # nestedJoin
-  | functionName '(' expressions? ')' alias?                                  # tableFunction
+  | 'lateral'? functionName '(' expressions? ')' ('with' ordinality='ordinality')?
+      (alias | ('as'? name | 'as') '(' columnDefinition (',' columnDefinition)* ')')? # tableFunction
   ;
 
 alias: 'as'? name nameList?;
@@ -271,6 +272,7 @@ bareLabel
   | 'pg_catalog' | 'position' | 'prepare' | 'program' | 'quote' | 'read' | 'repeatable' | 'replace'
   | 'reset' | 'restrict' | 'resume' | 'role' | 'rollback' | 'row' | 'rows' | 'serializable' | 'session'
   | 'after' | 'every' | 'pin' | 'subscribe' | 'close' | 'recursive' | 'release' | 'savepoint' | 'unlisten'
+  | 'ordinality'
   | 'set' | 'show' | 'source' | 'start' | 'stdin' | 'stdout' | 'substring' | 'time' | 'timestamp'
   | 'transaction' | 'trim' | 'uncommitted' | 'unknown' | 'update' | 'values' | 'varchar' | 'view'
   | 'work' | 'write' | 'zone'

@@ -15,8 +15,22 @@ import java.util.stream.Stream;
 public record Namespace(List<Table> tables, List<Output> columns) {
   public static final Namespace EMPTY = new Namespace(List.of(), List.of());
 
-  /** A name that can qualify columns. The primary key is empty if there is none. */
-  public record Table(String name, List<Output> columns, List<Expr> primaryKey) {}
+  /**
+   * A name that can qualify columns. The primary key is empty if there is none.
+   *
+   * @param scalar whether the name by itself means the one column, as a function's alias does
+   */
+  public record Table(String name, List<Output> columns, List<Expr> primaryKey, boolean scalar) {
+    public Table(String name, List<Output> columns, List<Expr> primaryKey) {
+      this(name, columns, primaryKey, false);
+    }
+  }
+
+  /** Returns the names of one function that returns single values. */
+  public Namespace asScalar() {
+    return new Namespace(
+        List.of(new Table(tables.getFirst().name(), columns, List.of(), true)), columns);
+  }
 
   public static Namespace of(String name, List<Output> columns, List<Expr> primaryKey) {
     return new Namespace(List.of(new Table(name, columns, primaryKey)), columns);

@@ -44,6 +44,7 @@ public record Scope(
     return outwards()
         .flatMap(scope -> Namespace.find(scope.names.columns(), name).stream())
         .findFirst()
+        .or(() -> findTable(name).filter(Namespace.Table::scalar).map(t -> t.columns().getFirst()))
         .orElseThrow(() ->
             findTable(name).isPresent()
                 ? SqlException.unsupported("a whole-row reference")

@@ -59,6 +59,15 @@ public sealed interface Node {
   /** Each row as often as a column says. */
   record Repeat(Node input, ColumnRef times) implements Node {}
 
+  /**
+   * Each row once for each position in the longest of some arrays.
+   *
+   * @param elements the columns that are added, each with the array that it takes its values from
+   * @param outer whether a row without elements is kept, with NULLs
+   */
+  record Unnest(Node input, Map<ColumnRef, Expr> elements, ColumnRef position, boolean outer)
+      implements Node {}
+
   /** ORDER BY, OFFSET and LIMIT. */
   record Sort(Node input, List<Order> order, @Nullable Expr offset, @Nullable Expr limit)
       implements Node {

@@ -52,6 +52,7 @@ public final class Nodes {
       case Node.Union union -> union.branches().stream().map(Node.Branch::input).toList();
       case Node.Rank rank -> List.of(rank.input());
       case Node.Sort sort -> List.of(sort.input());
+      case Node.Unnest unnest -> List.of(unnest.input());
       case Node.Repeat repeat -> List.of(repeat.input());
     };
   }
@@ -71,6 +72,11 @@ public final class Nodes {
       case Node.Filter filter -> addColumns(filter.input(), columns);
       case Node.Sort sort -> addColumns(sort.input(), columns);
       case Node.Repeat repeat -> addColumns(repeat.input(), columns);
+      case Node.Unnest unnest -> {
+        addColumns(unnest.input(), columns);
+        columns.addAll(unnest.elements().keySet());
+        columns.add(unnest.position());
+      }
       case Node.Extend extend -> {
         addColumns(extend.input(), columns);
         columns.addAll(extend.definitions().keySet());
@@ -104,6 +110,7 @@ public final class Nodes {
       case Node.Values values -> values.rows().stream().flatMap(List::stream);
       case Node.Filter filter -> filter.conditions().stream();
       case Node.Extend extend -> extend.definitions().values().stream();
+      case Node.Unnest unnest -> unnest.elements().values().stream();
       case Node.Join join -> join.conditions().stream();
       case Node.Aggregate aggregate ->
           aggregate.calls().values().stream().flatMap(Node.Aggregation::expressions);
@@ -154,6 +161,12 @@ public final class Nodes {
                   .map(b -> new Node.Branch(input.apply(b.input()), Expr.map(b.values(), expr)))
                   .toList(),
               columns);
+      case Node.Unnest(var from, var elements, var position, var outer) ->
+          new Node.Unnest(
+              input.apply(from),
+              new LinkedHashMap<>(Maps.transformValues(elements, expr::apply)),
+              position,
+              outer);
       case Node.Repeat(var from, var times) -> new Node.Repeat(input.apply(from), times);
       case Node.Rank rank -> rank.with(input.apply(rank.input()), rank.partition());
       case Node.Sort(var from, var order, var offset, var limit) ->

@@ -45,7 +45,7 @@ final class Implications {
           case Node.Join join when join.kind() == JoinKind.FULL -> List.of();
           case Node.Join join when join.kind() == JoinKind.INNER ->
               Exprs.concat(known(join.left()), known(join.right()));
-          case Node.Join _, Node.Extend _, Node.Rank _, Node.Sort _, Node.Repeat _ ->
+          case Node.Join _, Node.Extend _, Node.Rank _, Node.Sort _, Node.Repeat _, Node.Unnest _ ->
               known(Nodes.inputs(node).getFirst());
         };
     return conditions.stream().filter(c -> restrictedColumn(c).isPresent()).toList();

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ final class Lowering {
       case Node.Union union -> union(union, needed);
       case Node.Rank rank -> rank(rank, needed);
       case Node.Sort sort -> sort(sort, needed);
+      case Node.Unnest unnest -> unnest(unnest, needed);
       case Node.Repeat(var from, var times) -> {
         Layout input = narrowed(from, Stream.concat(needed.stream(), Stream.of(times)));
         yield new Layout(new Rel.Repeat(input.rel(), input.positionOf(times)), input.values());
@@ -65,6 +67,16 @@ final class Lowering {
     List<Expr> columns = List.copyOf(needed);
     List<Expr> values = Expr.map(columns, c -> Exprs.substitute(c, extend.definitions()));
     return new Layout(lower(extend.input(), values), columns);
+  }
+
+  private static Layout unnest(Node.Unnest unnest, Set<ColumnRef> needed) {
+    List<Expr> carried = List.copyOf(Sets.intersection(needed, Nodes.columns(unnest.input())));
+    List<Expr> inputs = Exprs.concat(carried, unnest.elements().values());
+    List<Integer> arrays = IntStream.range(carried.size(), inputs.size()).boxed().toList();
+    return new Layout(
+        new Rel.Unnest(lower(unnest.input(), inputs), arrays, unnest.outer()),
+        Exprs.concat(
+            Exprs.concat(carried, unnest.elements().keySet()), List.of(unnest.position())));
   }
 
   private static Layout join(Node.Join join, Set<ColumnRef> needed) {

@@ -33,6 +33,8 @@ final class PredicatePushdown {
               conditions,
               c -> !aggregate.keys().isEmpty() && Exprs.readsOnly(c, aggregate.keys()));
       case Node.Repeat _ -> through(node, conditions, _ -> true);
+      case Node.Unnest unnest ->
+          through(node, conditions, c -> Exprs.readsOnly(c, Nodes.columns(unnest.input())));
       case Node.Sort sort -> through(node, conditions, _ -> !sort.dropsRows());
       case Node.Rank rank ->
           through(

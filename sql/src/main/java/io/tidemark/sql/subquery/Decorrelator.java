@@ -71,6 +71,13 @@ final class Decorrelator {
     return new Node.Join(kind, outer, input, conditions);
   }
 
+  /** Pairs each outer row with the subquery's rows for it, in an INNER or a LEFT join. */
+  Node join(JoinKind kind, List<Expr> conditions) {
+    Keyed keyed = flatten(whole);
+    return new Node.Join(
+        kind, outer, keyed.node(), Exprs.concat(matching(correlated, keyed), conditions));
+  }
+
   /** Adds the columns of a subquery that {@link Nodes#isOneRow} to each outer row. */
   Node attach() {
     return attach(new Keyed(outer, correlated), whole);
@@ -128,6 +135,8 @@ final class Decorrelator {
           over(flatten(from), in -> new Node.Aggregate(in.node(), in.keysAnd(keys), calls));
       case Node.Repeat(var from, var times) ->
           over(flatten(from), in -> new Node.Repeat(in.node(), times));
+      case Node.Unnest(var from, var elements, var position, var keepsAll) ->
+          over(flatten(from), in -> new Node.Unnest(in.node(), elements, position, keepsAll));
       case Node.Rank rank ->
           over(flatten(rank.input()), in -> rank.with(in.node(), in.keysAnd(rank.partition())));
       case Node.Values _, Node.Scan _ ->

@@ -81,6 +81,7 @@ final class Deferral {
       case Node.Filter filter -> filter(filter.input(), filter.conditions());
       case Node.Extend extend -> extend(extend);
       case Node.Aggregate aggregate -> aggregate(aggregate);
+      case Node.Unnest unnest -> unnest(unnest);
       case Node.Sort sort when sort.offset() == null -> {
         visit(sort.input());
         List<Node.Order> order = errorsFirst(sort.order(), Nodes.columns(sort));
@@ -177,6 +178,26 @@ final class Deferral {
           (waits ? pending : computed).put(column, value);
         });
     rows = Nodes.extend(rows, computed);
+  }
+
+  /** An array that fails gives one row, which has the error. */
+  private void unnest(Node.Unnest unnest) {
+    visit(unnest.input());
+    Map<ColumnRef, Expr> elements = new LinkedHashMap<>();
+    unnest
+        .elements()
+        .forEach((column, written) -> {
+          Expr array = read(written);
+          if (Failures.arePossible(array)) {
+            addRowError(Failures.errorOf(array));
+            Expr oneRow = new Expr.Literal("{NULL}", array.type());
+            array =
+                Exprs.coalesce(
+                    Exprs.when(Exprs.isNotNull(rowError), oneRow), Failures.valueOrNull(array));
+          }
+          elements.put(column, array);
+        });
+    rows = new Node.Unnest(rows, elements, unnest.position(), unnest.outer());
   }
 
   private void aggregate(Node.Aggregate aggregate) {

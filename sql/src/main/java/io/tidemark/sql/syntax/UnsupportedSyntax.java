@@ -44,7 +44,7 @@ final class UnsupportedSyntax {
   private static final List<Phrase> CLAUSES =
       phrases(
           """
-          with ordinality, with ties, with no data, within group, lateral,
+          with ties, with no data, within group,
           tablesample, window, for update, for no key update, for share, for key share,
           returning, overriding, current of, grouping sets, group by distinct,
           group by all, similar to, overlaps, placing, variadic, current_time, localtime,

@@ -55,6 +55,7 @@ class TypedViewsTest {
           """
           boolean       | order    | t;f
           uuid          | order    | 00000000-0000-0000-0000-000000000000;ffffffff-0000-0000-0000-000000000001;7fffffff-0000-0000-0000-000000000000
+          jsonb         | order    | null;[];{};"a";2;-1.5;true;[1, "x"];{"b": {"c": []}};{"aa": 1};"\\n"
           bytea         | order    | \\x;\\x00;\\x0000;\\xff;\\x00ff
           text          | extremes | ;a;a b;B;é;😀;～;a text that is longer than sixteen bytes
           date          | extremes | 0044-03-15 BC;1969-12-31;1970-01-01;20000-01-01

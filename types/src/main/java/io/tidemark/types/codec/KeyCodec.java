@@ -1,7 +1,5 @@
 package io.tidemark.types.codec;
 
-import io.tidemark.types.json.JsonWriter;
-import io.tidemark.types.json.Json;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.types.BytesVector;
@@ -13,6 +11,8 @@ import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.Vector;
+import io.tidemark.types.json.Json;
+import io.tidemark.types.json.JsonWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,6 +1,5 @@
 package io.tidemark.types.codec;
 
-import io.tidemark.types.json.Json;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
@@ -10,6 +9,7 @@ import io.tidemark.types.LongVector;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import io.tidemark.types.json.Json;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
  * Rows: compact strings that decode to exactly the values that were encoded.
  *
  * <p>NULL is the byte 00. Integers and a double's bits are {@link Varints}. A numeric is its scale
- * and unscaled value, or a negated scale and two's complement bytes. Bytes, JSON and arrays follow their
- * length.
+ * and unscaled value, or a negated scale and two's complement bytes. Bytes, JSON and arrays follow
+ * their length.
  */
 public final class RowCodec extends TupleCodec {
   private static final byte NULL = 0;

@@ -1,6 +1,5 @@
 package io.tidemark.types.codec;
 
-import io.tidemark.types.json.Json;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
@@ -10,6 +9,7 @@ import io.tidemark.types.LongVector;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.Vector;
+import io.tidemark.types.json.Json;
 import java.util.Arrays;
 import java.util.List;
 

@@ -14,8 +14,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks JSON text and, for a {@code jsonb}, rewrites it as PostgreSQL prints it: with shorter names
- * first, only the last field of a name, no exponents, and one form of each escape.
+ * Checks JSON text and, for a {@code jsonb}, rewrites it as PostgreSQL prints it: with shorter
+ * names first, only the last field of a name, no exponents, and one form of each escape.
  */
 public final class JsonParser {
   /** Every function that walks a value recurses this deep at most. */
@@ -186,8 +186,7 @@ public final class JsonParser {
   }
 
   private char unit() {
-    boolean present =
-        at + JsonStrings.UNIT_BYTES <= end && text[at] == '\\' && text[at + 1] == 'u';
+    boolean present = at + JsonStrings.UNIT_BYTES <= end && text[at] == '\\' && text[at + 1] == 'u';
     int unit = present ? JsonStrings.unitAt(text, at) : -1;
     if (unit < 0) {
       throw invalid("an escape is invalid or incomplete");

@@ -29,8 +29,8 @@ public final class JsonWriter {
   /** Returns an object with the fields in their order. */
   public static Json objectOf(List<Json.Member> members) {
     JsonWriter out = new JsonWriter().raw('{');
-    members.forEach(field ->
-        out.raw(out.size > 1 ? ", " : "").raw(field.name()).raw(": ").raw(field.value()));
+    members.forEach(
+        field -> out.raw(out.size > 1 ? ", " : "").raw(field.name()).raw(": ").raw(field.value()));
     return out.raw('}').toJson();
   }
 

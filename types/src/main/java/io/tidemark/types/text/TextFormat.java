@@ -1,7 +1,5 @@
 package io.tidemark.types.text;
 
-import io.tidemark.types.json.JsonParser;
-import io.tidemark.types.json.Json;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.types.BytesVector;
@@ -14,6 +12,8 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import io.tidemark.types.json.Json;
+import io.tidemark.types.json.JsonParser;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;

@@ -56,13 +56,6 @@ public final class SetFunctions {
     ColumnRef position = binding.ids().next(SqlType.INTEGER);
     BoundQuery rows =
         switch (name + "/" + arguments.size()) {
-          case "unnest/1" ->
-              new BoundQuery(
-                  upTo(
-                      binding.typing().call("cardinality", arguments),
-                      positions(position),
-                      position),
-                  List.of(new Output(alias, call("[]", arguments.getFirst(), position))));
           case "generate_series/2" -> {
             Expr before = binding.typing().call("-", arguments.getFirst(), integer(1));
             yield Exprs.columns(arguments).isEmpty()

@@ -14,6 +14,7 @@ import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Namespace;
 import io.tidemark.sql.bind.Output;
 import io.tidemark.sql.bind.Scope;
+import io.tidemark.sql.bind.TypeBinder;
 import io.tidemark.sql.bind.catalog.SetFunctions;
 import io.tidemark.sql.bind.scalar.Clause;
 import io.tidemark.sql.grammar.SqlParser.AliasContext;
@@ -22,6 +23,7 @@ import io.tidemark.sql.grammar.SqlParser.DerivedTableContext;
 import io.tidemark.sql.grammar.SqlParser.FromContext;
 import io.tidemark.sql.grammar.SqlParser.FromPrimaryContext;
 import io.tidemark.sql.grammar.SqlParser.JoinContext;
+import io.tidemark.sql.grammar.SqlParser.NameContext;
 import io.tidemark.sql.grammar.SqlParser.NamedTableContext;
 import io.tidemark.sql.grammar.SqlParser.NestedJoinContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
@@ -30,12 +32,16 @@ import io.tidemark.sql.grammar.SqlParser.TableFunctionContext;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Node;
 import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.subquery.LateralJoins;
 import io.tidemark.sql.subquery.Subqueries;
+import io.tidemark.sql.subquery.SubqueryJoins;
 import io.tidemark.sql.syntax.ScriptParser;
+import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -46,6 +52,11 @@ final class FromBinder {
   private final QueryBinder queries;
   private final Binding binding;
   private final Scope scope;
+
+  /** The items to the left of the one being bound, which a function or a LATERAL query may read. */
+  private final List<Namespace> preceding = new ArrayList<>();
+
+  private boolean hasLateral;
 
   /** Rows, and the names of their columns. */
   record Bound(Node node, Namespace names) {}
@@ -69,16 +80,27 @@ final class FromBinder {
   }
 
   private Bound bind(List<FromContext> items) {
-    return items.stream()
-        .map(this::bind)
-        .reduce(FromBinder::cross)
-        .orElse(new Bound(Nodes.ONE_ROW, Namespace.EMPTY));
+    Bound all =
+        items.isEmpty() ? new Bound(Nodes.ONE_ROW, Namespace.EMPTY) : bind(items.getFirst());
+    for (int i = 1; i < items.size(); i++) {
+      preceding.add(all.names());
+      all = cross(all, bind(items.get(i)));
+      preceding.removeLast();
+    }
+    return all;
+  }
+
+  private Scope lateralScope() {
+    hasLateral = true;
+    return scope.nest(preceding.stream().reduce(Namespace.EMPTY, Namespace::plus));
   }
 
   private Bound bind(FromContext from) {
     Bound bound = bind(from.fromPrimary());
     for (JoinContext join : from.join()) {
+      preceding.add(bound.names());
       bound = join(bound, join.from() != null ? bind(join.from()) : bind(join.fromPrimary()), join);
+      preceding.removeLast();
       Nodes.checkSize(bound.node());
     }
     return bound;
@@ -91,7 +113,10 @@ final class FromBinder {
         if (derived.alias() == null) {
           throw Errors.syntax("subquery in FROM must have an alias");
         }
-        BoundQuery query = queries.bind(derived.query(), scope).materialized(binding);
+        BoundQuery query =
+            queries
+                .bind(derived.query(), derived.lateral == null ? scope : lateralScope())
+                .materialized(binding);
         yield aliased(query.node(), query.outputs(), derived.alias());
       }
       case NestedJoinContext nested -> {
@@ -107,15 +132,36 @@ final class FromBinder {
 
   private Bound function(TableFunctionContext call) {
     String function = call.functionName().getText().replaceFirst("^pg_catalog\\.", "");
-    String name = call.alias() == null ? function : call.alias().name().getText();
+    NameContext written = call.alias() == null ? call.name() : call.alias().name();
+    String name = written == null ? function : written.getText();
     List<Expr> arguments =
-        function.equals("generate_series") || binding.catalogTerms().isCatalogQuery()
-            ? queries.expressions(scope, Clause.plain("functions in FROM")).bind(call.expressions())
-            : List.of();
+        queries
+            .expressions(lateralScope(), Clause.plain("functions in FROM"))
+            .bind(call.expressions());
+    SubqueryJoins joins = binding.subqueries().over(Nodes.ONE_ROW);
+    List<Expr> resolved = Expr.map(arguments, joins::resolve);
+    List<Column> fields =
+        call.columnDefinition().stream()
+            .map(field -> new Column(field.name().getText(), TypeBinder.bind(field.type())))
+            .toList();
+    boolean numbered = call.ordinality != null;
     BoundQuery rows =
-        SetFunctions.inFrom(function, arguments, name, binding)
+        RowFunctions.inFrom(function, resolved, name, fields, numbered, binding)
+            .map(own ->
+                new BoundQuery(
+                    LateralJoins.of(
+                        JoinKind.INNER, joins.node(), own.node(), List.of(), binding.ids()),
+                    own.outputs()))
+            .or(() -> {
+              if (numbered || !fields.isEmpty()) {
+                throw SqlException.unsupported(function + " WITH ORDINALITY or with column types");
+              }
+              return SetFunctions.inFrom(function, arguments, name, binding);
+            })
             .orElseGet(() -> series(function, arguments, name));
-    return new Bound(rows.node(), namespace(name, call.alias(), rows.outputs(), List.of()));
+    Namespace names = namespace(name, call.alias(), rows.outputs(), List.of());
+    boolean scalar = rows.outputs().size() == 1 && fields.isEmpty();
+    return new Bound(rows.node(), scalar ? names.asScalar() : names);
   }
 
   private BoundQuery series(String function, List<Expr> arguments, String name) {
@@ -192,8 +238,8 @@ final class FromBinder {
         : new Node.Union(branches, columns);
   }
 
-  private static Bound cross(Bound left, Bound right) {
-    Node product = Nodes.cross(left.node(), right.node());
+  private Bound cross(Bound left, Bound right) {
+    Node product = join("inner", left, right, List.of());
     Nodes.checkSize(product);
     return new Bound(product, left.names().plus(right.names()));
   }
@@ -222,7 +268,17 @@ final class FromBinder {
     return new Bound(binding.subqueries().over(cross(left, right).node()).where(on), names);
   }
 
-  private static Node join(String side, Bound left, Bound right, List<Expr> on) {
+  private Node join(String side, Bound left, Bound right, List<Expr> on) {
+    if (hasLateral
+        && !Collections.disjoint(Nodes.correlations(right.node()), Nodes.columns(left.node()))) {
+      if (side.equals("right") || side.equals("full")) {
+        throw Errors.of(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
+      }
+      JoinKind kind = side.equals("left") ? JoinKind.LEFT : JoinKind.INNER;
+      return LateralJoins.of(kind, left.node(), right.node(), on, binding.ids());
+    }
     return switch (side) {
       case "left" -> new Node.Join(JoinKind.LEFT, left.node(), right.node(), on);
       case "right" -> new Node.Join(JoinKind.LEFT, right.node(), left.node(), on);

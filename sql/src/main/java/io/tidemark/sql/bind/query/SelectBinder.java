@@ -92,10 +92,11 @@ final class SelectBinder {
     track(distinctOn);
     windows.places().keySet().forEach(window -> track(window.values()));
     if (!groupBy.isEmpty() || select.having != null || !aggregates.results().isEmpty()) {
-      group(from.names(), groupBy, having);
+      group(from.names(), unnest(groupBy), having);
     }
     joinSubqueries();
     windows.places().forEach(this::rank);
+    var _ = unnest(List.copyOf(current.values()));
     if (!distinctOn.isEmpty()) {
       keepFirstOfEach(distinctOn, order);
     } else if (select.distinct != null) {
@@ -153,6 +154,18 @@ final class SelectBinder {
     current.replaceAll((_, value) -> grouping.rewrite(value));
     node = grouping.node();
     filter(grouping.rewrite(having));
+  }
+
+  /** Repeats the rows for the functions in some values that return rows, and rewrites those. */
+  private List<Expr> unnest(List<Expr> values) {
+    RowFunctions.Expansion expansion = new RowFunctions.Expansion(node, values, binding.ids());
+    if (expansion.node() instanceof Node.Unnest rows
+        && Nodes.expressions(rows).anyMatch(Subqueries::occurIn)) {
+      throw SqlException.unsupported("a subquery in a GROUP BY function that returns rows");
+    }
+    node = expansion.node();
+    current.replaceAll((_, value) -> expansion.apply(value));
+    return Expr.map(values, expansion);
   }
 
   private void joinSubqueries() {

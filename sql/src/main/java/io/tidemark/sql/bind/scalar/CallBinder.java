@@ -11,6 +11,7 @@ import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.bind.catalog.SetFunctions;
+import io.tidemark.sql.bind.query.RowFunctions;
 import io.tidemark.sql.grammar.SqlParser.CallContext;
 import io.tidemark.sql.grammar.SqlParser.ExtractContext;
 import io.tidemark.sql.grammar.SqlParser.FunctionNameContext;
@@ -40,8 +41,8 @@ final class CallBinder {
           Splitter.on(' ')
               .splitToList(
                   """
-                  bit_and bit_or bit_xor corr covar_pop covar_samp json_agg \
-                  json_object_agg jsonb_agg jsonb_object_agg stddev stddev_pop stddev_samp \
+                  bit_and bit_or bit_xor corr covar_pop covar_samp \
+                  stddev stddev_pop stddev_samp \
                   var_pop var_samp variance\
                   """));
 
@@ -136,6 +137,7 @@ final class CallBinder {
     }
     Expr call =
         SetFunctions.inSelectList(name, arguments, expressions.scope().names())
+            .or(() -> RowFunctions.inSelectList(name, arguments, expressions.clause(), typing))
             .or(() -> expressions.binding().catalogTerms().function(name, arguments))
             .orElseGet(() -> typing.call(name, arguments));
     if (expressions.binding().definesView()

@@ -20,10 +20,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Binds {@code array_agg}, {@code string_agg} and {@code ARRAY(subquery)}, which only queries have.
+ * Binds {@code array_agg}, {@code string_agg}, the aggregates of JSON and {@code ARRAY(subquery)},
+ * which only queries have.
  */
 final class Collecting {
-  static final Set<String> AGGREGATES = Set.of("array_agg", "string_agg");
+  static final Set<String> AGGREGATES =
+      Set.of(
+          "array_agg",
+          "string_agg",
+          "json_agg",
+          "jsonb_agg",
+          "json_object_agg",
+          "jsonb_object_agg");
 
   private static final SqlType TEXTS = SqlType.arrayOf(SqlType.TEXT);
 
@@ -45,6 +53,9 @@ final class Collecting {
       boolean distinct,
       @Nullable Expr filter,
       Aggregates into) {
+    if (name.startsWith("json")) {
+      return json(name, arguments, order, distinct, filter, into);
+    }
     boolean joins = name.equals("string_agg");
     if (arguments.size() != (joins ? 2 : 1)) {
       throw Aggregates.undefined(name, arguments);
@@ -79,6 +90,33 @@ final class Collecting {
         into.add(
             new Node.Aggregation(AggregateCall.Function.COLLECT, item, distinct, present), TEXTS),
         Exprs.coalesce(typing.implicit(arguments.getLast(), SqlType.TEXT), text("")));
+  }
+
+  /** Collects an array, or an array of objects with one field each, and writes it as JSON. */
+  private Expr json(
+      String name,
+      List<Expr> arguments,
+      List<SortItem> order,
+      boolean distinct,
+      @Nullable Expr filter,
+      Aggregates into) {
+    boolean object = name.endsWith("_object_agg");
+    if (arguments.size() != (object ? 2 : 1)) {
+      throw Aggregates.undefined(name, arguments);
+    }
+    Expr part = typing.call(object ? "json_build_object" : "to_json", arguments);
+    List<SortItem> sorted =
+        distinct && order.isEmpty()
+            ? arguments.stream()
+                .map(value -> new SortItem(typing.settle(value), false, false))
+                .toList()
+            : order;
+    Expr texts =
+        into.add(
+            new Node.Aggregation(
+                AggregateCall.Function.COLLECT, item(part, sorted), distinct, filter),
+            TEXTS);
+    return typing.call("(" + name + ")", typing.cast(texts, SqlType.arrayOf(SqlType.JSON)));
   }
 
   Expr array(BoundQuery query) {
