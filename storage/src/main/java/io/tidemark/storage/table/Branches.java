@@ -9,12 +9,12 @@ import java.util.List;
  * leads. The first range takes all keys below the second, whatever its bound.
  */
 final class Branches {
-  private static final int WORDS = 3;
-  private static final int TARGET = 2;
+  private static final int WORDS = 5;
+  private static final int TARGET = 4;
 
   private final List<byte[]> bounds = new ArrayList<>();
 
-  /** For each range, two sort words of its bound, and its target. */
+  /** For each range, four sort words of its bound, and its target. */
   private long[] words = new long[WORDS];
 
   static int compare(long high, long low, long otherHigh, long otherLow) {
@@ -41,6 +41,11 @@ final class Branches {
     for (int last = size() - 1; first < last; ) {
       int middle = (first + last + 1) >>> 1;
       int order = compare(high, low, words[middle * WORDS], words[middle * WORDS + 1]);
+      if (order == 0) {
+        order =
+            compare(
+                key.sortWord(2), key.sortWord(3), words[middle * WORDS + 2], words[middle * WORDS + 3]);
+      }
       if ((order != 0 ? order : key.compareTo(bounds.get(middle))) >= 0) {
         first = middle;
       } else {
@@ -57,8 +62,9 @@ final class Branches {
     }
     int at = branch * WORDS;
     System.arraycopy(words, at, words, at + WORDS, used - at);
-    words[at] = bound.sortWord(0);
-    words[at + 1] = bound.sortWord(1);
+    for (int word = 0; word < TARGET; word++) {
+      words[at + word] = bound.sortWord(word);
+    }
     words[at + TARGET] = target;
     bounds.add(branch, bound.bytes());
   }

@@ -129,6 +129,13 @@ public final class Key {
     return Long.reverseBytes(word) ^ Long.MIN_VALUE;
   }
 
+  /** As {@link #sortWord}, for a row's key. */
+  static long sortWordOf(long row, int index) {
+    int at = index * Long.BYTES;
+    long word = at < Row.keyLength(row) ? Native.getLong(Row.key(row) + at) : 0;
+    return Long.reverseBytes(word) ^ Long.MIN_VALUE;
+  }
+
   public byte[] bytes() {
     return Arrays.copyOfRange(data, offset, offset + length);
   }

@@ -8,15 +8,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of an ordered table in key order: sorted leaves off the heap, under two levels of
- * branches. All levels hold the first 16 bytes of their keys, so a search seldom reads a row.
+ * branches. A leaf holds 16 bytes of each key, so a search seldom reads a row. Those are the first,
+ * unless that leaves keys that look alike. It then holds the words that all its keys start with once,
+ * and the next two of each.
  *
  * <pre>
- * leaf: count: 8 | unused: 8 | entries of (sort word: 8 | sort word: 8 | row: 8)
+ * leaf: count: 8 | number of shared words: 8 | shared sort words: 48 | entries of (sort word: 8 | sort word: 8 | row: 8)
  * </pre>
  */
 final class KeyIndex {
   private static final int LEAF_BYTES = 1024;
-  private static final int HEADER_BYTES = 16;
+  private static final int HEADER_BYTES = 64;
+  private static final int DEPTH = 8;
+  private static final int SHARED = 16;
+  private static final int MAX_DEPTH = (HEADER_BYTES - SHARED) / Long.BYTES;
   private static final int ENTRY_BYTES = 24;
   private static final int ROW = 16;
   private static final int LEAF_ENTRIES = (LEAF_BYTES - HEADER_BYTES) / ENTRY_BYTES;
@@ -61,17 +66,69 @@ final class KeyIndex {
       long right =
           addLeaf(groupAt, branch + 1, appends ? key : new Key(0).setFrom(rowAt(leaf, kept)));
       Native.move(entry(leaf, kept), entry(right, 0), (long) (LEAF_ENTRIES - kept) * ENTRY_BYTES);
+      Native.move(leaf, right, HEADER_BYTES);
       Native.putLong(leaf, kept);
       Native.putLong(right, LEAF_ENTRIES - kept);
+      deepen(leaf);
+      deepen(right);
       if (appends || at > kept) {
         leaf = right;
         at -= kept;
       }
     }
+    for (int shared = sharedWords(leaf, key); depth(leaf) > shared; ) {
+      raise(leaf);
+    }
     shift(leaf, at, 1);
-    Native.putLong(entry(leaf, at), key.sortWord(0));
-    Native.putLong(entry(leaf, at) + Long.BYTES, key.sortWord(1));
+    Native.putLong(entry(leaf, at), key.sortWord(depth(leaf)));
+    Native.putLong(entry(leaf, at) + Long.BYTES, key.sortWord(depth(leaf) + 1));
     Native.putLong(entry(leaf, at) + ROW, row);
+  }
+
+  /** Skips the words that all of a leaf's keys share, for as long as some keys look alike. */
+  private static void deepen(long leaf) {
+    while (depth(leaf) < MAX_DEPTH
+        && hasTies(leaf)
+        && Native.getLong(entry(leaf, 0)) == Native.getLong(entry(leaf, count(leaf) - 1))) {
+      int depth = depth(leaf);
+      Native.putLong(sharedWord(leaf, depth), Native.getLong(entry(leaf, 0)));
+      Native.putLong(leaf + DEPTH, depth + 1L);
+      for (int at = 0; at < count(leaf); at++) {
+        Native.putLong(entry(leaf, at), Native.getLong(entry(leaf, at) + Long.BYTES));
+        Native.putLong(entry(leaf, at) + Long.BYTES, Key.sortWordOf(rowAt(leaf, at), depth + 2));
+      }
+    }
+  }
+
+  /** Gives the last shared word back to each key. */
+  private static void raise(long leaf) {
+    int depth = depth(leaf) - 1;
+    Native.putLong(leaf + DEPTH, depth);
+    for (int at = 0; at < count(leaf); at++) {
+      Native.putLong(entry(leaf, at) + Long.BYTES, Native.getLong(entry(leaf, at)));
+      Native.putLong(entry(leaf, at), Native.getLong(sharedWord(leaf, depth)));
+    }
+  }
+
+  private static boolean hasTies(long leaf) {
+    for (int at = 1; at < count(leaf); at++) {
+      long entry = entry(leaf, at);
+      if (Native.getLong(entry) == Native.getLong(entry - ENTRY_BYTES)
+          && Native.getLong(entry + Long.BYTES) == Native.getLong(entry - ENTRY_BYTES + Long.BYTES)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Counts the leaf's shared words that the key starts with too. */
+  private static int sharedWords(long leaf, Key key) {
+    int shared = 0;
+    while (shared < depth(leaf)
+        && key.sortWord(shared) == Native.getLong(sharedWord(leaf, shared))) {
+      shared++;
+    }
+    return shared;
   }
 
   void remove(Key key) {
@@ -97,16 +154,17 @@ final class KeyIndex {
     int branch = groups.get(groupAt).find(from);
     int found = search(groups.get(groupAt).target(branch), from);
     int at = found < 0 ? ~found : inclusive ? found : found + 1;
-    long high = to == null ? 0 : to.sortWord(0);
-    long low = to == null ? 0 : to.sortWord(1);
     for (; groupAt < groups.size(); groupAt++, branch = 0) {
       for (Branches group = groups.get(groupAt); branch < group.size(); branch++, at = 0) {
         long leaf = group.target(branch);
-        for (; at < count(leaf); at++) {
-          if ((to != null && compare(to, high, low, entry(leaf, at)) <= 0)
-              || !page.add(rowAt(leaf, at))) {
+        int end = to == null ? count(leaf) : countBelow(leaf, to);
+        for (; at < end; at++) {
+          if (!page.add(rowAt(leaf, at))) {
             return;
           }
+        }
+        if (end < count(leaf)) {
+          return;
         }
       }
     }
@@ -114,18 +172,20 @@ final class KeyIndex {
 
   /** Adds the same rows from the other end. */
   void collectBackward(Key from, @Nullable Key to, Page page) {
-    long high = from.sortWord(0);
-    long low = from.sortWord(1);
     for (int groupAt = to == null ? groups.size() - 1 : root.find(to); groupAt >= 0; groupAt--) {
       Branches group = groups.get(groupAt);
       for (int branch = to == null ? group.size() - 1 : group.find(to); branch >= 0; branch--) {
         long leaf = group.target(branch);
-        int found = to == null ? count(leaf) : search(leaf, to);
+        int first = countBelow(leaf, from);
+        int end = to == null ? count(leaf) : countBelow(leaf, to);
         to = null;
-        for (int at = (found < 0 ? ~found : found) - 1; at >= 0; at--) {
-          if (compare(from, high, low, entry(leaf, at)) > 0 || !page.add(rowAt(leaf, at))) {
+        for (int at = end - 1; at >= first; at--) {
+          if (!page.add(rowAt(leaf, at))) {
             return;
           }
+        }
+        if (first > 0) {
+          return;
         }
       }
     }
@@ -143,10 +203,19 @@ final class KeyIndex {
     }
   }
 
+  private static int countBelow(long leaf, Key key) {
+    int found = search(leaf, key);
+    return found < 0 ? ~found : found;
+  }
+
   /** Returns the key's place in the leaf, or the complement of where it belongs. */
   private static int search(long leaf, Key key) {
-    long high = key.sortWord(0);
-    long low = key.sortWord(1);
+    int shared = sharedWords(leaf, key);
+    long high = key.sortWord(shared);
+    if (shared < depth(leaf)) {
+      return high < Native.getLong(sharedWord(leaf, shared)) ? ~0 : ~count(leaf);
+    }
+    long low = key.sortWord(shared + 1);
     // Counting has no branch to wait for, so all the leaf's cache lines are fetched at once.
     int first = 0;
     int end = 0;
@@ -180,6 +249,7 @@ final class KeyIndex {
   private long addLeaf(int groupAt, int branch, Key bound) {
     long leaf = memory.allocate(LEAF_BYTES);
     Native.putLong(leaf, 0);
+    Native.putLong(leaf + DEPTH, 0);
     leaves++;
     Branches group = groups.get(groupAt);
     group.add(branch, bound, leaf);
@@ -195,6 +265,14 @@ final class KeyIndex {
     Native.move(
         entry(leaf, from), entry(leaf, from + by), (long) (count(leaf) - from) * ENTRY_BYTES);
     Native.putLong(leaf, (long) count(leaf) + by);
+  }
+
+  private static int depth(long leaf) {
+    return (int) Native.getLong(leaf + DEPTH);
+  }
+
+  private static long sharedWord(long leaf, int index) {
+    return leaf + SHARED + (long) index * Long.BYTES;
   }
 
   private static int count(long leaf) {

@@ -1,4 +1,7 @@
 package io.tidemark.storage.table;
+import java.util.stream.IntStream;
+import io.tidemark.storage.KeyRange;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,6 +37,48 @@ class RowMapTest {
     }
     map.free();
     assertThat(memory.usedBytes()).isZero();
+  }
+
+  @Test
+  void keysWithLongCommonStartsStayInOrder() {
+    Random random = new Random(2);
+    NavigableSet<String> texts = new TreeSet<>();
+    for (int step = 0; step < 60_000; step++) {
+      String text = text(random);
+      Key key = map.newKey().set(text.getBytes(UTF_8));
+      if (texts.add(text)) {
+        map.add(map.seek(key), key, Row.bytes(key.length(), Row.DELETED));
+      } else {
+        texts.remove(text);
+        map.remove(map.seek(key), key);
+      }
+      if (step % 20 == 0) {
+        String from = text(random);
+        String to = random.nextBoolean() ? from + "5" : from + "~";
+        KeyRange range = new KeyRange(from.getBytes(UTF_8), to.getBytes(UTF_8));
+        NavigableSet<String> expected = texts.subSet(from, true, to, false);
+        Page page = new Page();
+        map.collect(new Cursor(range, null), 100, page);
+        assertThat(keysOf(page)).isEqualTo(expected.stream().limit(100).toList());
+        map.collectBackward(range, 100, page);
+        assertThat(keysOf(page)).isEqualTo(expected.reversed().stream().limit(100).toList());
+      }
+    }
+    List<String> scanned = new ArrayList<>();
+    map.forEach(row -> scanned.add(new String(Row.keyBytes(row), UTF_8)));
+    assertThat(scanned).isEqualTo(List.copyOf(texts));
+  }
+
+  private static String text(Random random) {
+    return "prefix\0\0".repeat(random.nextInt(9))
+        + "a-shop-with-a-name".substring(random.nextInt(3) * 9)
+        + random.nextInt(1 << random.nextInt(1, 14));
+  }
+
+  private static List<String> keysOf(Page page) {
+    return IntStream.range(0, page.size())
+        .mapToObj(i -> new String(Row.keyBytes(page.row(i)), UTF_8))
+        .toList();
   }
 
   @Test
