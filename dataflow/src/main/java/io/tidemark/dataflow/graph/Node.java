@@ -1,4 +1,5 @@
 package io.tidemark.dataflow.graph;
+import org.jspecify.annotations.Nullable;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
@@ -33,9 +34,23 @@ public sealed interface Node {
     }
   }
 
-  /** GROUP BY. Its table has each group's key and state. */
-  record Grouping(Input input, AggregateSpec spec, TableId table, int firstSidePart)
+  /**
+   * GROUP BY. Its table has each group's key and state.
+   *
+   * @param panes if the input's rows are each to be counted in several windows
+   */
+  record Grouping(
+      Input input, AggregateSpec spec, TableId table, int firstSidePart, @Nullable Panes panes)
       implements Unary {
+    public Grouping(Input input, AggregateSpec spec, TableId table, int firstSidePart) {
+      this(input, spec, table, firstSidePart, null);
+    }
+
+    /** Returns how rows are added up before they are sent. */
+    public AggregateSpec partialSpec() {
+      return panes == null ? spec : panes.spec();
+    }
+
     @Override
     public boolean runsWithoutInput(int shard) {
       return spec.keys().isEmpty() && shard == Dataflow.SINGLETON_SHARD;

@@ -1,4 +1,5 @@
 package io.tidemark.dataflow.graph;
+import io.tidemark.dataflow.topn.Shortlists;
 
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.join.BoundFilter;
@@ -63,7 +64,16 @@ final class ViewCompiler {
         .anyMatch(TimeCondition::mentionsNow)) {
       throw TimeCondition.misuse();
     }
-    return graph;
+    // A view that skips lists a row once for each window in which it fails.
+    return SkippedRows.areKept(view) ? graph : withPanes(graph);
+  }
+
+  private static ViewGraph withPanes(ViewGraph graph) {
+    List<Node> nodes =
+        graph.nodes().stream()
+            .map(node -> node instanceof Node.Grouping grouping ? Panes.of(grouping) : node)
+            .toList();
+    return new ViewGraph(graph.relation(), nodes, graph.output(), graph.traits());
   }
 
   private ViewGraph build() {
@@ -410,7 +420,9 @@ final class ViewCompiler {
   }
 
   private Edge ranking(Rel.TopN topN) {
-    Input input = gathered(candidates(topN), topN.partition());
+    List<Edge> rows = candidates(topN);
+    Optional<Edge> kept = keptByPartition(topN, rows);
+    Input input = gathered(kept.map(List::of).orElse(rows), topN.partition());
     boolean sifted =
         input.edges().size() == 1
             && input.edges().getFirst().origin() instanceof Edge.Upstream(int node)
@@ -423,7 +435,7 @@ final class ViewCompiler {
     }
     boolean forgetsLosers = !traits.retractable() || climbs(topN, input.edges());
     Node node =
-        ListedTopN.suits(topN) && (forgetsLosers || traits.uniqueKey() != null)
+        ListedTopN.suits(topN) && (forgetsLosers || kept.isPresent() || traits.uniqueKey() != null)
             ? new Node.Listing(
                 new Input(input.edges(), input.placement(), TopNOperator.totalOrder(topN)),
                 topN,
@@ -437,6 +449,25 @@ final class ViewCompiler {
         topN.types(),
         new Traits(
             input.placement(), onePerPartition ? topN.partition() : traits.uniqueKey(), true));
+  }
+
+  /** Has an aggregate keep a ranking's losers, and returns its rows, if that can be done. */
+  private Optional<Edge> keptByPartition(Rel.TopN topN, List<Edge> rows) {
+    Edge edge = rows.getFirst();
+    if (view.layoutVersion() == 0
+        || rows.size() > 1
+        || !(ListedTopN.suits(topN) || Shortlists.suits(topN))
+        || !(edge.origin() instanceof Edge.Upstream(int index))
+        || !(nodes.get(index) instanceof Node.Grouping grouping)
+        || climbs(topN, rows)) {
+      return Optional.empty();
+    }
+    return RankedGroups.of(grouping, edge.pipeline(), topN)
+        .map(groups -> {
+          nodes.set(index, groups.node());
+          return new Edge(
+              edge.origin(), traitsOf(groups.node()), groups.reordered().then(edge.pipeline()));
+        });
   }
 
   /** Adds to a sifting's rows the corrections that follow from a threshold for all shards. */

@@ -29,6 +29,11 @@ public record ViewGraph(Relation relation, List<Node> nodes, Pipeline output, Tr
     return new TableId(own.relation(), own.part() + PARTS, false);
   }
 
+  /** Returns the table that says which rows a top-N with this table gets. */
+  public static TableId shortlistTable(TableId own) {
+    return new TableId(own.relation(), own.part() + 3 * PARTS, false);
+  }
+
   /** Returns the table that sums up the long lists of a top-N with this table. */
   public static TableId segmentTable(TableId own) {
     return new TableId(own.relation(), own.part() + 2 * PARTS, true);

@@ -1,4 +1,6 @@
 package io.tidemark.dataflow.lane;
+import io.tidemark.dataflow.topn.PartitionRows;
+import io.tidemark.dataflow.topn.Losers;
 
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Node;
@@ -24,13 +26,15 @@ final class ListingRunner implements NodeRunner {
   private final Lists lists;
   private final BiConsumer<Batch, Audience> publisher;
 
-  ListingRunner(Schedule.Task task, Node.Listing node) {
-    Reserve reserve =
-        node.reserveKey().map(key -> new Reserve(node.topN(), key, node.reserve())).orElse(null);
+  ListingRunner(Schedule.Task task, Node.Listing node, @Nullable PartitionRows kept) {
+    Losers losers =
+        kept != null
+            ? Losers.in(kept, node.topN())
+            : node.reserveKey().map(key -> new Reserve(node.topN(), key, node.reserve())).orElse(null);
     lists =
         node.appends() && SingleLeader.suits(node.topN())
             ? new SingleLeader(node.topN(), node.table())::process
-            : new ListedTopN(node.topN(), node.table(), reserve)::process;
+            : new ListedTopN(node.topN(), node.table(), losers)::process;
     if (task.isStored()) {
       PipelineRunner columns = new PipelineRunner(task.graph().output());
       StoredLayout layout = StoredLayout.of(task.graph());

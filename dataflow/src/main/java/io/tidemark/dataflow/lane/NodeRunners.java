@@ -1,4 +1,8 @@
 package io.tidemark.dataflow.lane;
+import io.tidemark.dataflow.topn.PartitionRows;
+import io.tidemark.dataflow.topn.Shortlists;
+import io.tidemark.dataflow.Operator;
+import org.jspecify.annotations.Nullable;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.graph.Edge;
@@ -66,8 +70,8 @@ record NodeRunners(
               node,
               new SharedThreshold(node.topN(), node.table(), !task.graph().relation().building()));
       case Node.Resifting node -> new OperatorRunner(node, filter(task, node.sifting())::obey);
-      case Node.Listing node -> new ListingRunner(task, node);
-      case Node.Ranking node -> node.hasLostRows() ? refusal(node) : ranking(node);
+      case Node.Listing node -> new ListingRunner(task, node, keptRows(task, node));
+      case Node.Ranking node -> node.hasLostRows() ? refusal(node) : ranking(node, keptRows(task, node));
       case Node.Bounding node -> bounding(node);
       case Node.Unnesting node -> unnesting(task.view(), node);
       case Node.Expanding node -> expanding(node);
@@ -119,7 +123,17 @@ record NodeRunners(
     };
   }
 
-  private NodeRunner ranking(Node.Ranking node) {
+  /** Returns a ranking's input, if an aggregate of its view keeps that in order for it. */
+  private @Nullable PartitionRows keptRows(Schedule.Task task, Node.Top node) {
+    Edge edge = node.input().edges().getFirst();
+    return edge.origin() instanceof Edge.Upstream(int index)
+            && task.graph().nodes().get(index) instanceof Node.Grouping grouping
+            && grouping.table().ordered()
+        ? new GroupedPartitions(rowsOf(schedule.producer(task.view(), edge).orElseThrow()), edge)
+        : null;
+  }
+
+  private NodeRunner ranking(Node.Ranking node, @Nullable PartitionRows kept) {
     TableId table = node.table();
     if (!table.ordered()) {
       return new OperatorRunner(node, new CandidateMerge(node.topN(), table));
@@ -132,12 +146,16 @@ record NodeRunners(
             node.forgetsLosers(),
             LongLists.SEGMENT_ROWS,
             new Allowance(fanOut, table.relation()));
+    Operator top =
+        node.forgetsLosers()
+            ? new AppendedTopN(node.topN(), table, lists)
+            : new TopNOperator(node.topN(), table, lists);
     NodeRunner ranking =
         new OperatorRunner(
             node,
-            node.forgetsLosers()
-                ? new AppendedTopN(node.topN(), table, lists)
-                : new TopNOperator(node.topN(), table, lists));
+            kept == null
+                ? top
+                : new Shortlists(node.topN(), top, table, ViewGraph.shortlistTable(table), kept));
     Lag lag = lagOf(table);
     return (turn, inputs, audience) -> {
       lists.begin(turn.state(), audience::publish);

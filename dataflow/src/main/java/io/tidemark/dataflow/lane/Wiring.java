@@ -1,4 +1,5 @@
 package io.tidemark.dataflow.lane;
+import io.tidemark.dataflow.graph.Panes;
 
 import static java.util.Objects.requireNonNull;
 
@@ -194,7 +195,7 @@ final class Wiring {
       Rack<Combiner> combiners = route.direct() ? directCombiners : sendingCombiners;
       return new GroupSender(
           route,
-          grouping.spec(),
+          grouping.partialSpec(),
           rows -> combiners.take(route.task().number(), rows),
           rows -> shippers.take(number, rows),
           errors);
@@ -209,10 +210,12 @@ final class Wiring {
   private Combiner newCombiner(int number, boolean direct) {
     Schedule.Task task = schedule.tasks().get(number);
     Node.Grouping node = (Node.Grouping) task.node();
+    Destination groups = destination(task, node.input(), task.firstChannel(), direct);
+    Panes panes = node.panes();
     return new Combiner(
-        node.spec(),
-        destination(task, node.input(), task.firstChannel(), direct),
-        direct ? Long.MAX_VALUE : (long) MIN_ROWS_PER_BLOCK * shardCount);
+        node.partialSpec(),
+        panes == null ? groups : new WindowCopier(task.view(), panes, groups, errors),
+        direct || panes != null ? Long.MAX_VALUE : (long) MIN_ROWS_PER_BLOCK * shardCount);
   }
 
   private Shipper newShipper(Route route) {

@@ -1,4 +1,5 @@
 package io.tidemark.dataflow.topn;
+import java.util.Arrays;
 
 import io.tidemark.dataflow.exchange.PartitionedChanges;
 import io.tidemark.dataflow.exchange.Records;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * change costs one comparison.
  *
  * <p>If rows can be retracted, a list has spare rows too, and one that runs short is filled again
- * from the {@link Reserve}. That reads its whole partition, so a large one gets more spare rows.
+ * from the {@link Losers}. That reads its whole partition, so a large one gets more spare rows.
  */
 public final class ListedTopN {
   private static final int MAX_PLACES = 50;
@@ -24,7 +25,7 @@ public final class ListedTopN {
   private static final int ROWS_PER_SPARE = 256;
 
   private final TableId table;
-  private final @Nullable Reserve reserve;
+  private final @Nullable Losers reserve;
   private final long lastPlace;
   private final int minSpare;
   private final Standings standings;
@@ -37,7 +38,7 @@ public final class ListedTopN {
   /**
    * Creates an operator whose lists are in this table. One that forgets its losers has no reserve.
    */
-  public ListedTopN(Rel.TopN topN, TableId table, @Nullable Reserve reserve) {
+  public ListedTopN(Rel.TopN topN, TableId table, @Nullable Losers reserve) {
     this.table = table;
     this.reserve = reserve;
     lastPlace = TopNOperator.lastPlace(topN);
@@ -118,10 +119,26 @@ public final class ListedTopN {
     list.appendTo(changedLists);
   }
 
-  private void refill(int partition, Reserve from, ShardWriter state) {
-    long size =
-        from.refill(changes.partitions().bytes(partition), lastPlace + MAX_SPARE, list, state);
-    list.spare = (int) Math.min(MAX_SPARE, Math.max(2L * list.spare, size / ROWS_PER_SPARE));
+  private void refill(int partition, Losers from, ShardWriter state) {
+    long wanted = lastPlace + MAX_SPARE;
+    long[] size = {0};
+    list.entries.clear();
+    list.cut = false;
+    from.forEach(
+        changes.partitions().bytes(partition),
+        state,
+        (data, start, length) -> {
+          size[0]++;
+          if (list.admits(data, start, length)) {
+            list.offer(Arrays.copyOfRange(data, start, start + length), 0, length, 1);
+          }
+          if (list.entries.size() > 2 * wanted) {
+            list.settle(table, false);
+            list.cutAfter(wanted);
+          }
+        });
+    list.settle(table, false);
+    list.spare = (int) Math.min(MAX_SPARE, Math.max(2L * list.spare, size[0] / ROWS_PER_SPARE));
     list.cutAfter(lastPlace + list.spare);
   }
 }

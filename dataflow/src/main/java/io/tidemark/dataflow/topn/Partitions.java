@@ -45,6 +45,10 @@ final class Partitions {
     return keys.size();
   }
 
+  BytesVector keys() {
+    return keys.keys();
+  }
+
   byte[] key(int partition) {
     return keys.keys().bytes(partition);
   }

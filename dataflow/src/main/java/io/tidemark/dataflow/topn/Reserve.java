@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * All rows of a top-N whose input has a unique key, under their partition and that key. A row that
  * changes its place then stays where it is stored, which costs far less than moving it.
  */
-public final class Reserve {
+public final class Reserve implements Losers {
   private static final int PAGE_ROWS = 1024;
 
   private final TableId table;
@@ -42,7 +42,8 @@ public final class Reserve {
             Stream.concat(topN.partition().stream(), uniqueKey.stream()).distinct().toList());
   }
 
-  void apply(PartitionedChanges changes, ShardWriter state) {
+  @Override
+  public void apply(PartitionedChanges changes, ShardWriter state) {
     findSurvivors(changes);
     keys.clear();
     keyCodec.encode(
@@ -86,27 +87,17 @@ public final class Reserve {
     }
   }
 
-  /** Fills a list with a partition's first rows, and returns how many it has in all. */
-  long refill(byte[] partition, long wanted, LeaderList list, ShardWriter state) {
-    list.entries.clear();
-    list.cut = false;
-    long total = 0;
+  @Override
+  public void forEach(byte[] partition, ShardWriter state, Visitor visitor) {
     byte[] after = null;
     do {
       keys.clear();
       values.clear();
-      total += state.scan(table, KeyRange.prefixed(partition), after, PAGE_ROWS, keys, values);
-      for (int row = 0; row < values.size; row++) {
-        if (list.admits(values.data, values.starts[row], values.lengths[row])) {
-          list.offer(values.bytes(row), 0, values.lengths[row], 1);
-        }
+      int count = state.scan(table, KeyRange.prefixed(partition), after, PAGE_ROWS, keys, values);
+      for (int row = 0; row < count; row++) {
+        visitor.accept(values.data, values.starts[row], values.lengths[row]);
       }
-      after = keys.size == PAGE_ROWS ? keys.bytes(PAGE_ROWS - 1) : null;
-      if (list.entries.size() > 2 * wanted || after == null) {
-        list.settle(table, false);
-        list.cutAfter(wanted);
-      }
+      after = count == PAGE_ROWS ? keys.bytes(PAGE_ROWS - 1) : null;
     } while (after != null);
-    return total;
   }
 }
