@@ -10,6 +10,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;
+import java.util.function.LongSupplier;
 
 /**
  * How the views of one catalog run. It is shared by threads, and every node that makes it from the
@@ -37,7 +38,12 @@ public final class DataflowPlan {
    * @throws SqlException if a view's plan cannot be kept up to date
    */
   public static DataflowPlan of(Catalog catalog, int shardCount) {
-    return new DataflowPlan(catalog, shardCount, MemoryLimits.ofThisProcess());
+    return of(catalog, shardCount, () -> 0);
+  }
+
+  /** Plans all views, whose bursts of output are paced by a clock. */
+  public static DataflowPlan of(Catalog catalog, int shardCount, LongSupplier clockNanos) {
+    return new DataflowPlan(catalog, shardCount, MemoryLimits.ofThisProcess(clockNanos));
   }
 
   /** Returns the number of the last stage, which is at least 1. */

@@ -38,7 +38,8 @@ class PanesTest {
           """)
   void windowsEqualTheirQuery(String calls, String condition, boolean hasPanes) {
     Relation.View view = view(calls, condition);
-    Node.Grouping node = (Node.Grouping) new ViewGraphs(engine.catalog()).of(view).nodes().getLast();
+    Node.Grouping node =
+        (Node.Grouping) new ViewGraphs(engine.catalog()).of(view).nodes().getLast();
     assertThat(node.panes() != null).isEqualTo(hasPanes);
     Random random = new Random(1);
     for (int epoch = 0; epoch < 5; epoch++) {
@@ -58,6 +59,9 @@ class PanesTest {
     engine.insert("events", "2027-01-01 00:00:00,a,0", "2027-01-01 00:00:10,a,2").commit();
     assertThatThrownBy(() -> engine.lookUp("v", "a", "2026-12-31 23:59:10"))
         .hasMessageContaining("division by zero");
-    assertThat(engine.lookUp("v", "a", "2027-01-01 00:00:10")).singleElement().asString().endsWith(",3");
+    assertThat(engine.lookUp("v", "a", "2027-01-01 00:00:10"))
+        .singleElement()
+        .asString()
+        .endsWith(",3");
   }
 }

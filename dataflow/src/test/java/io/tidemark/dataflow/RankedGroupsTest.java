@@ -26,12 +26,23 @@ class RankedGroupsTest {
           FROM (SELECT item, shop, sum(amount) AS total FROM %s GROUP BY item, shop %s) sums) ranked
         WHERE place <= %s\
         """
-            .formatted(name, parts[0], parts[0].equals("rank") ? "" : ", item", input, parts[2], parts[1]));
+            .formatted(
+                name,
+                parts[0],
+                parts[0].equals("rank") ? "" : ", item",
+                input,
+                parts[2],
+                parts[1]));
   }
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"rank|1|", "rank|3|HAVING count(*) <> 3", "row_number|3|HAVING count(*) <> 3", "row_number|55|"})
+      strings = {
+        "rank|1|",
+        "rank|3|HAVING count(*) <> 3",
+        "row_number|3|HAVING count(*) <> 3",
+        "row_number|55|"
+      })
   void leadersRiseAndFall(String ranking) {
     Random random = new Random(ranking.hashCode());
     List<String> inBag = new ArrayList<>();
@@ -47,7 +58,9 @@ class RankedGroupsTest {
       for (int item = 0; item < 90; item++) {
         long amount = epoch % 6 == 5 ? -60 : random.nextInt(20);
         add(inBag, "a," + item + "," + amount);
-        add(inBag, (item % 2 == 0 ? "a," : "NULL,") + random.nextInt(300) + "," + random.nextInt(-2, 4));
+        add(
+            inBag,
+            (item % 2 == 0 ? "a," : "NULL,") + random.nextInt(300) + "," + random.nextInt(-2, 4));
       }
       engine.commit();
       for (int left = epoch % 13 == 12 ? inBag.size() : 60; left > 0; left--) {
@@ -73,7 +86,8 @@ class RankedGroupsTest {
     view("v", "events", ranking);
     engine.commit();
     engine.insert(
-        "events", IntStream.range(0, 2000).mapToObj(i -> "a,%d,%<d".formatted(i)).toArray(String[]::new));
+        "events",
+        IntStream.range(0, 2000).mapToObj(i -> "a,%d,%<d".formatted(i)).toArray(String[]::new));
     assertThat(engine.commit().storedRows()).isLessThan(2030);
     assertThat(engine.read("v")).containsExactly("1997,a,1997,3", "1998,a,1998,2", "1999,a,1999,1");
   }

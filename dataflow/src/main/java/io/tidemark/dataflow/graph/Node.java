@@ -1,5 +1,4 @@
 package io.tidemark.dataflow.graph;
-import org.jspecify.annotations.Nullable;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
@@ -12,6 +11,7 @@ import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** An operator with state. Its tables belong to its view and are told apart by their parts. */
 public sealed interface Node {

@@ -1,10 +1,10 @@
 package io.tidemark.dataflow.graph;
-import io.tidemark.plan.AggregateCall;
-import io.tidemark.expression.Zoning;
 
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.expression.Zoning;
+import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.codec.KeyCodec;
@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 
 /**
  * How the events of a hopping window are added up once for each step, or pane, as they are read.
- * Only the panes' partial states are then copied into their windows. Nothing that is stored differs.
+ * Only the panes' partial states are then copied into their windows. Nothing that is stored
+ * differs.
  *
  * @param spec the aggregate's states, under the keys of panes
  * @param windows for each copy, the aggregate's keys as expressions over a pane's
@@ -65,7 +66,8 @@ public record Panes(AggregateSpec spec, List<List<Expr>> windows) {
             .map(copy -> spec.keys().stream().map(key -> over(parts, keyOf(copy, key))).toList())
             .toList();
     return new Node.Grouping(
-        new Input(List.of(first.with(rows -> withOutputs(rows, outputs))), node.input().placement()),
+        new Input(
+            List.of(first.with(rows -> withOutputs(rows, outputs))), node.input().placement()),
         spec,
         node.table(),
         node.firstSidePart(),
@@ -91,7 +93,9 @@ public record Panes(AggregateSpec spec, List<List<Expr>> windows) {
         && first.pipeline().select(arguments).equals(copy.pipeline().select(arguments));
   }
 
-  /** Adds what the copies of an expression share, and returns whether that is all that they read. */
+  /**
+   * Adds what the copies of an expression share, and returns whether that is all that they read.
+   */
   private static boolean addParts(List<Expr> copies, boolean isWholeKey, List<Expr> parts) {
     Expr first = copies.getFirst();
     if (Exprs.columnsRead(copies).isEmpty()) {
@@ -111,7 +115,8 @@ public record Panes(AggregateSpec spec, List<List<Expr>> windows) {
         && copies.stream().allMatch(copy -> copy.mapChildren(child -> Exprs.TRUE).equals(shape))
         && IntStream.range(0, first.children().size())
             .allMatch(i ->
-                addParts(copies.stream().map(copy -> copy.children().get(i)).toList(), false, parts));
+                addParts(
+                    copies.stream().map(copy -> copy.children().get(i)).toList(), false, parts));
   }
 
   private static Expr over(List<Expr> parts, Expr key) {

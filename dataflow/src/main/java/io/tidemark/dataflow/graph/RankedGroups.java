@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.graph;
-import io.tidemark.plan.AggregateCall;
 
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.codec.KeyCodec;
@@ -12,8 +12,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * An aggregate that is ranked within some of its keys, and so keeps each partition's groups together
- * and in the ranking's shard. The ranking then needs no exchange, and no copy of the groups.
+ * An aggregate that is ranked within some of its keys, and so keeps each partition's groups
+ * together and in the ranking's shard. The ranking then needs no exchange, and no copy of the
+ * groups.
  *
  * @param reordered turns the aggregate's rows, whose partition now leads, into its former ones
  */

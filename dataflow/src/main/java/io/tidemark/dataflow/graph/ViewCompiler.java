@@ -1,5 +1,4 @@
 package io.tidemark.dataflow.graph;
-import io.tidemark.dataflow.topn.Shortlists;
 
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.join.BoundFilter;
@@ -8,6 +7,7 @@ import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.time.TimeCondition;
 import io.tidemark.dataflow.topn.CandidateFilter;
 import io.tidemark.dataflow.topn.ListedTopN;
+import io.tidemark.dataflow.topn.Shortlists;
 import io.tidemark.dataflow.topn.TopNOperator;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;

@@ -1,6 +1,4 @@
 package io.tidemark.dataflow.lane;
-import io.tidemark.dataflow.topn.PartitionRows;
-import io.tidemark.dataflow.topn.Losers;
 
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Node;
@@ -8,6 +6,8 @@ import io.tidemark.dataflow.graph.Schedule;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.topn.ListedTopN;
+import io.tidemark.dataflow.topn.Losers;
+import io.tidemark.dataflow.topn.PartitionRows;
 import io.tidemark.dataflow.topn.Reserve;
 import io.tidemark.dataflow.topn.SingleLeader;
 import io.tidemark.storage.ShardWriter;
@@ -30,7 +30,9 @@ final class ListingRunner implements NodeRunner {
     Losers losers =
         kept != null
             ? Losers.in(kept, node.topN())
-            : node.reserveKey().map(key -> new Reserve(node.topN(), key, node.reserve())).orElse(null);
+            : node.reserveKey()
+                .map(key -> new Reserve(node.topN(), key, node.reserve()))
+                .orElse(null);
     lists =
         node.appends() && SingleLeader.suits(node.topN())
             ? new SingleLeader(node.topN(), node.table())::process

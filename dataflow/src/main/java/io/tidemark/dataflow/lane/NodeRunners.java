@@ -1,10 +1,7 @@
 package io.tidemark.dataflow.lane;
-import io.tidemark.dataflow.topn.PartitionRows;
-import io.tidemark.dataflow.topn.Shortlists;
-import io.tidemark.dataflow.Operator;
-import org.jspecify.annotations.Nullable;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Input;
 import io.tidemark.dataflow.graph.Node;
@@ -30,7 +27,9 @@ import io.tidemark.dataflow.topn.CandidateFilter;
 import io.tidemark.dataflow.topn.CandidateFunnel;
 import io.tidemark.dataflow.topn.CandidateMerge;
 import io.tidemark.dataflow.topn.LongLists;
+import io.tidemark.dataflow.topn.PartitionRows;
 import io.tidemark.dataflow.topn.SharedThreshold;
+import io.tidemark.dataflow.topn.Shortlists;
 import io.tidemark.dataflow.topn.TopNOperator;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
@@ -42,6 +41,7 @@ import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the runner of each kind of node. */
 record NodeRunners(
@@ -71,7 +71,8 @@ record NodeRunners(
               new SharedThreshold(node.topN(), node.table(), !task.graph().relation().building()));
       case Node.Resifting node -> new OperatorRunner(node, filter(task, node.sifting())::obey);
       case Node.Listing node -> new ListingRunner(task, node, keptRows(task, node));
-      case Node.Ranking node -> node.hasLostRows() ? refusal(node) : ranking(node, keptRows(task, node));
+      case Node.Ranking node ->
+          node.hasLostRows() ? refusal(node) : ranking(node, keptRows(task, node));
       case Node.Bounding node -> bounding(node);
       case Node.Unnesting node -> unnesting(task.view(), node);
       case Node.Expanding node -> expanding(node);

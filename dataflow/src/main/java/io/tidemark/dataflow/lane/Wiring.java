@@ -1,5 +1,4 @@
 package io.tidemark.dataflow.lane;
-import io.tidemark.dataflow.graph.Panes;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Input;
 import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.graph.Panes;
 import io.tidemark.dataflow.graph.Placement;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.graph.Schedule;

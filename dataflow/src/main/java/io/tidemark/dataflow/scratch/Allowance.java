@@ -28,6 +28,8 @@ public final class Allowance {
   private final RelationId view;
   private long freeBytes;
   private long turnBytes;
+  private long turnNanos;
+  private long paidNanos;
 
   public Allowance(FanOutBudget budget, RelationId view) {
     this.budget = budget;
@@ -46,6 +48,8 @@ public final class Allowance {
   public void beginTurn() {
     freeBytes = 0;
     turnBytes = MAX_TURN_BYTES;
+    turnNanos = 0;
+    paidNanos = budget.nanos();
   }
 
   public void countInput(long bytes) {
@@ -59,7 +63,7 @@ public final class Allowance {
   }
 
   public boolean isLeft() {
-    return freeBytes > 0 || available() > 0;
+    return freeBytes > 0 || (available() > 0 && budget.hasTime(view, turnNanos));
   }
 
   public boolean tryPay(long bytes) {
@@ -74,7 +78,11 @@ public final class Allowance {
 
   /** Counts bytes even if they were not available, and returns whether any are left. */
   public boolean pay(long bytes) {
+    long nanos = budget.nanos() - paidNanos;
+    paidNanos += nanos;
     if (bytes > freeBytes) {
+      turnNanos += nanos;
+      budget.spendTime(view, nanos);
       budget.spend(view, bytes - freeBytes);
       turnBytes -= bytes - freeBytes;
     }

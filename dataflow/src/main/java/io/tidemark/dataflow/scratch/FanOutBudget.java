@@ -1,21 +1,55 @@
 package io.tidemark.dataflow.scratch;
 
 import io.tidemark.types.RelationId;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * How many bytes the joins and expiring rows of all lanes may emit in one stage, whose output waits
  * on the heap for the next. A view may take as much as it leaves, so none shuts out the others.
+ *
+ * <p>Bytes say little about time, since rows may lie on disk or meet code that is not compiled yet.
+ * So a view's large bursts also have only so much of each lane's time.
  */
 public final class FanOutBudget {
+  /** Later stages and the replicas take some three times as long, and three epochs may queue. */
+  private static final long TURN_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** However slow a machine is, it does not make reads wait for less than this. */
+  private static final long UNTIMED_BYTES = 1 << 20;
+
   private final long totalBytes;
+  private final LongSupplier clockNanos;
+  private final Map<RelationId, Long> nanosByView = new HashMap<>();
   private final Map<RelationId, Long> spentByView = new HashMap<>();
   private long spentBytes;
   private int lanesAtWork;
 
+  /** Makes a budget for which no time passes. */
   public FanOutBudget(long totalBytes) {
+    this(totalBytes, () -> 0);
+  }
+
+  public FanOutBudget(long totalBytes, LongSupplier clockNanos) {
     this.totalBytes = totalBytes;
+    this.clockNanos = clockNanos;
+  }
+
+  long nanos() {
+    return clockNanos.getAsLong();
+  }
+
+  synchronized void spendTime(RelationId view, long nanos) {
+    nanosByView.merge(view, nanos, Long::sum);
+  }
+
+  /** Tells whether a view's burst may go on in a turn that has spent this long on it. */
+  synchronized boolean hasTime(RelationId view, long turnNanos) {
+    return spentByView.getOrDefault(view, 0L) < UNTIMED_BYTES
+        || (turnNanos < TURN_NANOS
+            && nanosByView.getOrDefault(view, 0L) < TURN_NANOS * Math.max(1, lanesAtWork));
   }
 
   public synchronized void enter() {
@@ -26,6 +60,7 @@ public final class FanOutBudget {
   public synchronized void leave() {
     if (--lanesAtWork == 0) {
       spentByView.clear();
+      nanosByView.clear();
       spentBytes = 0;
     }
   }

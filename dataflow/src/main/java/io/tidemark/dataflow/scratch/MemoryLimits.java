@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.scratch;
 
+import java.util.function.LongSupplier;
+
 /**
  * What bounds the heap that the lanes of one plan use.
  *
@@ -27,7 +29,7 @@ public record MemoryLimits(
         new ViewAccounts());
   }
 
-  public static MemoryLimits ofThisProcess() {
+  public static MemoryLimits ofThisProcess(LongSupplier clockNanos) {
     long heap = Runtime.getRuntime().maxMemory();
     return new MemoryLimits(
         new ScratchBudget(heap / 6),
@@ -36,7 +38,8 @@ public record MemoryLimits(
                 heap / 8,
                 Math.max(
                     MIN_FAN_OUT_BYTES,
-                    FAN_OUT_BYTES_PER_CORE * Runtime.getRuntime().availableProcessors()))),
+                    FAN_OUT_BYTES_PER_CORE * Runtime.getRuntime().availableProcessors())),
+            clockNanos),
         2 << 20);
   }
 }

@@ -1,5 +1,4 @@
 package io.tidemark.dataflow.topn;
-import java.util.Arrays;
 
 import io.tidemark.dataflow.exchange.PartitionedChanges;
 import io.tidemark.dataflow.exchange.Records;
@@ -8,6 +7,7 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.topn;
-import io.tidemark.dataflow.bytes.Slices;
 
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.bytes.Slices;
 import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.pipeline.RowPicker;
 import io.tidemark.plan.Rel;
@@ -20,8 +20,8 @@ import java.util.function.Consumer;
 
 /**
  * Keeps from a {@code rank()} the rows that are far from the top, since each that it stores must
- * move in an ordered table at each change. Each partition has a bound, and the ranking gets the rows
- * that tie with that or come before it. If those become too few, the input is read again.
+ * move in an ordered table at each change. Each partition has a bound, and the ranking gets the
+ * rows that tie with that or come before it. If those become too few, the input is read again.
  */
 public final class Shortlists implements Operator {
   private static final int MAX_PLACES = 1000;
@@ -87,7 +87,13 @@ public final class Shortlists implements Operator {
 
   private static Rel.TopN withoutPlace(Rel.TopN topN) {
     return new Rel.TopN(
-        topN.input(), topN.partition(), topN.order(), topN.ranking(), topN.offset(), topN.limit(), false);
+        topN.input(),
+        topN.partition(),
+        topN.order(),
+        topN.ranking(),
+        topN.offset(),
+        topN.limit(),
+        false);
   }
 
   @Override
@@ -106,7 +112,9 @@ public final class Shortlists implements Operator {
     for (int partition = 0; partition < lists.length; partition++) {
       Shortlist list = read(partition);
       lists[partition] = list;
-      for (int row = partitions.last(partition); row != Partitions.NONE; row = partitions.before(row)) {
+      for (int row = partitions.last(partition);
+          row != Partitions.NONE;
+          row = partitions.before(row)) {
         if (list.covers(strings, row)) {
           passed[count++] = row;
           list.rows += changes.weight(row);
@@ -136,8 +144,7 @@ public final class Shortlists implements Operator {
 
   /** Reads the partition once to find the new bound, and once more for the rows up to that. */
   private void widen(byte[] partition, Shortlist list, ShardWriter state, Consumer<Batch> rank) {
-    PriorityQueue<byte[]> best =
-        new PriorityQueue<>((a, b) -> Arrays.compareUnsigned(b, a));
+    PriorityQueue<byte[]> best = new PriorityQueue<>((a, b) -> Arrays.compareUnsigned(b, a));
     long[] size = {0};
     input.scan(
         partition,
@@ -190,7 +197,8 @@ public final class Shortlists implements Operator {
     BytesVector rows = new BytesVector();
     BytesVector counts = new BytesVector();
     for (byte[] after = null;
-        state.scan(ranked, KeyRange.prefixed(partition), after, PAGE_ROWS, rows, counts) == PAGE_ROWS; ) {
+        state.scan(ranked, KeyRange.prefixed(partition), after, PAGE_ROWS, rows, counts)
+            == PAGE_ROWS; ) {
       after = rows.bytes(rows.size - 1);
     }
     int end = 0;
@@ -217,7 +225,7 @@ public final class Shortlists implements Operator {
   }
 
   private long minSpare() {
-    return places / 2 + 4;
+    return places / 2 + 4L;
   }
 
   private Shortlist read(int partition) {
@@ -241,7 +249,8 @@ public final class Shortlists implements Operator {
       return;
     }
     values.reserveBytes(2 * Varints.MAX_BYTES + list.bound.length);
-    int at = Varints.write(values.data, Varints.write(values.data, values.used, list.rows), list.spare);
+    int at =
+        Varints.write(values.data, Varints.write(values.data, values.used, list.rows), list.spare);
     System.arraycopy(list.bound, 0, values.data, at, list.bound.length);
     values.addWritten(at + list.bound.length - values.used);
   }

@@ -44,7 +44,10 @@ final class Branches {
       if (order == 0) {
         order =
             compare(
-                key.sortWord(2), key.sortWord(3), words[middle * WORDS + 2], words[middle * WORDS + 3]);
+                key.sortWord(2),
+                key.sortWord(3),
+                words[middle * WORDS + 2],
+                words[middle * WORDS + 3]);
       }
       if ((order != 0 ? order : key.compareTo(bounds.get(middle))) >= 0) {
         first = middle;

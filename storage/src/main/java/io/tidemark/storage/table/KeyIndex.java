@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of an ordered table in key order: sorted leaves off the heap, under two levels of
  * branches. A leaf holds 16 bytes of each key, so a search seldom reads a row. Those are the first,
- * unless that leaves keys that look alike. It then holds the words that all its keys start with once,
- * and the next two of each.
+ * unless that leaves keys that look alike. It then holds the words that all its keys start with
+ * once, and the next two of each.
  *
  * <pre>
  * leaf: count: 8 | number of shared words: 8 | shared sort words: 48 | entries of (sort word: 8 | sort word: 8 | row: 8)
@@ -114,7 +114,8 @@ final class KeyIndex {
     for (int at = 1; at < count(leaf); at++) {
       long entry = entry(leaf, at);
       if (Native.getLong(entry) == Native.getLong(entry - ENTRY_BYTES)
-          && Native.getLong(entry + Long.BYTES) == Native.getLong(entry - ENTRY_BYTES + Long.BYTES)) {
+          && Native.getLong(entry + Long.BYTES)
+              == Native.getLong(entry - ENTRY_BYTES + Long.BYTES)) {
         return true;
       }
     }

@@ -1,11 +1,10 @@
 package io.tidemark.storage.table;
-import java.util.stream.IntStream;
-import io.tidemark.storage.KeyRange;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
+import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.memory.Memory;
 import io.tidemark.types.BytesVector;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RowMapTest {

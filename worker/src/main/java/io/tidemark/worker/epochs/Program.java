@@ -10,6 +10,7 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A catalog, compiled, with the instances of its dataflow. Each belongs to one lane. */
@@ -22,9 +23,9 @@ final class Program {
   private final @Nullable Dataflow[] forStages;
   private final @Nullable Dataflow[] forTrials = new Dataflow[1];
 
-  Program(Catalog catalog, int shards, int lanes) {
+  Program(Catalog catalog, int shards, int lanes, LongSupplier clockNanos) {
     this.catalog = catalog;
-    this.plan = DataflowPlan.of(catalog, shards);
+    this.plan = DataflowPlan.of(catalog, shards, clockNanos);
     this.forSources = new Dataflow[lanes];
     this.forStages = new Dataflow[lanes];
   }
