@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextId the id that the next relation gets
  * @param userRelations in order of creation, so each comes after those that it depends on
  * @param suspended the views that are no longer kept up to date, each with the reason
+ * @param granted see {@link Grants}
  */
 public record Catalog(
     long version,
@@ -33,7 +34,8 @@ public record Catalog(
     List<Relation> userRelations,
     List<Build> builds,
     List<User> users,
-    SortedMap<RelationId, String> suspended) {
+    SortedMap<RelationId, String> suspended,
+    SortedMap<String, List<RelationId>> granted) {
   public static final int FIRST_USER_ID = 1000;
   public static final Catalog EMPTY = new Catalog(0, FIRST_USER_ID, List.of());
 
@@ -43,7 +45,7 @@ public record Catalog(
 
   /** Makes a catalog without builds or users. */
   public Catalog(long version, int nextId, List<Relation> userRelations) {
-    this(version, nextId, userRelations, List.of(), List.of(), Collections.emptySortedMap());
+    this(version, nextId, userRelations, List.of(), List.of(), Collections.emptySortedMap(), Collections.emptySortedMap());
   }
 
   /** Returns the system relations and then the users'. */
@@ -147,7 +149,7 @@ public record Catalog(
             List.copyOf(all),
             Stream.concat(builds.stream(), Stream.of(build)).toList(),
             users,
-            suspended);
+            suspended, granted);
     return relations.stream().anyMatch(Relation.View.class::isInstance)
         ? added
         : added.publishing(build);
@@ -165,17 +167,18 @@ public record Catalog(
             .toList(),
         builds.stream().filter(other -> !other.equals(build)).toList(),
         users,
-        suspendedExcept(build.replaces()));
+        suspendedExcept(build.replaces()),
+        grants().after(build.replaces(), successors(build)).byUser());
   }
 
   /** Returns the catalog with other relations and builds, and another id for the next relation. */
   Catalog with(int otherNextId, List<Relation> relations, List<Build> otherBuilds) {
-    return new Catalog(version + 1, otherNextId, relations, otherBuilds, users, suspended);
+    return new Catalog(version + 1, otherNextId, relations, otherBuilds, users, suspended, granted);
   }
 
   /** Returns the same definitions under another version. */
   public Catalog asVersion(long other) {
-    return new Catalog(other, nextId, userRelations, builds, users, suspended);
+    return new Catalog(other, nextId, userRelations, builds, users, suspended, granted);
   }
 
   /** Returns the catalog without some relations, and without all that they are built with. */
@@ -187,7 +190,8 @@ public record Catalog(
         userRelations.stream().filter(relation -> !gone.contains(relation.id())).toList(),
         builds.stream().filter(build -> !gone.contains(build.id())).toList(),
         users,
-        suspendedExcept(gone));
+        suspendedExcept(gone),
+        grants().after(gone, Map.of()).byUser());
   }
 
   /** Returns some relations, and all that is added by the builds that add or replace them. */
@@ -209,7 +213,7 @@ public record Catalog(
         userRelations.stream().map(old -> old.id().equals(changed.id()) ? changed : old).toList(),
         builds,
         users,
-        suspended);
+        suspended, granted);
   }
 
   /** Returns the catalog in which a view, and every view over it, is no longer kept up to date. */
@@ -220,13 +224,31 @@ public record Catalog(
     withDependents(view).stream()
         .filter(Relation.View.class::isInstance)
         .forEach(each -> all.putIfAbsent(each.id(), each.id().equals(view) ? reason : inherited));
-    return new Catalog(version + 1, nextId, userRelations, builds, users, all);
+    return new Catalog(version + 1, nextId, userRelations, builds, users, all, granted);
   }
 
   private SortedMap<RelationId, String> suspendedExcept(Collection<RelationId> gone) {
     SortedMap<RelationId, String> left = new TreeMap<>(suspended);
     left.keySet().removeAll(gone);
     return left;
+  }
+
+  /** Returns the new version of each relation that a build replaces. */
+  private Map<RelationId, RelationId> successors(Build build) {
+    Map<RelationId, RelationId> successors = new LinkedHashMap<>();
+    for (int i = 0; i < build.replaces().size(); i++) {
+      successors.put(build.replaces().get(i), build.adds().get(i));
+    }
+    return successors;
+  }
+
+  public Grants grants() {
+    return new Grants(granted);
+  }
+
+  Catalog withGrants(Grants grants) {
+    return new Catalog(
+        version + 1, nextId, userRelations, builds, users, suspended, grants.byUser());
   }
 
   public Optional<User> user(String name) {
@@ -242,7 +264,7 @@ public record Catalog(
         userRelations,
         builds,
         Stream.concat(others, Stream.ofNullable(user)).toList(),
-        suspended);
+        suspended, granted);
   }
 
   private RelationList indexed() {

@@ -27,6 +27,7 @@ public final class CatalogChanges {
       case Statement.Drop drop -> drop(catalog, drop);
       case Statement.PauseSource pause -> pause(catalog, pause);
       case Statement.ReconnectSource(var source) -> reconnect(catalog, source);
+      case Statement.ChangeRights change -> RightsChanges.apply(catalog, change);
       case Statement.ChangeUser change -> UserChanges.apply(catalog, change);
     };
   }

@@ -150,13 +150,36 @@ public sealed interface Statement {
     }
   }
 
-  /** CREATE, ALTER or DROP USER. What is null stays as it is. */
+  /**
+   * GRANT or REVOKE of the right to read.
+   *
+   * @param names those of the relations, or for {@link Scope#SCHEMAS} of their schemas
+   * @param grantees users, and perhaps {@link Grants#PUBLIC}
+   */
+  record ChangeRights(boolean grants, Scope scope, List<String> names, List<String> grantees)
+      implements Ddl {
+    /** What it is about. */
+    public enum Scope {
+      RELATIONS,
+      /** The relations that some schemas have now. */
+      SCHEMAS,
+      /** All relations, later ones too. */
+      EVERYTHING
+    }
+  }
+
+  /**
+   * CREATE, ALTER or DROP USER. What is null stays as it is.
+   *
+   * @param needsGrants whether a new user starts without rights, which in release 0.1.0 none did
+   */
   record ChangeUser(
       Verb verb,
       String name,
       boolean ifExists,
       @Nullable Boolean administrator,
-      @Nullable Password password)
+      @Nullable Password password,
+      boolean needsGrants)
       implements Ddl {
     /** The statement's first word. */
     public enum Verb {

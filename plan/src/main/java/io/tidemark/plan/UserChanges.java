@@ -30,14 +30,15 @@ final class UserChanges {
           SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name));
     }
     if (change.verb() == Verb.DROP) {
-      return catalog.withUser(name, null);
+      return catalog.withUser(name, null).withGrants(catalog.grants().without(name));
     }
-    User old = catalog.user(name).orElse(new User(name, false, null));
+    User old = catalog.user(name).orElse(new User(name, false, null, change.needsGrants()));
     return catalog.withUser(
         name,
         new User(
             name,
             requireNonNullElse(change.administrator(), old.administrator()),
-            change.password() == null ? old.password() : change.password()));
+            change.password() == null ? old.password() : change.password(),
+ old.needsGrants()));
   }
 }

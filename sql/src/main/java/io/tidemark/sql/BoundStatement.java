@@ -1,5 +1,6 @@
 package io.tidemark.sql;
 
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.types.SqlType;
 import java.util.List;
@@ -8,5 +9,10 @@ import java.util.List;
  * A statement that is ready to run.
  *
  * @param parameterTypes the declared or inferred type of each parameter; never UNKNOWN
+ * @param named the relations that its own text names, without those behind views
  */
-public record BoundStatement(Statement statement, List<SqlType> parameterTypes) {}
+public record BoundStatement(Statement statement, List<SqlType> parameterTypes, List<Relation> named) {
+  public BoundStatement(Statement statement, List<SqlType> parameterTypes) {
+    this(statement, parameterTypes, List.of());
+  }
+}

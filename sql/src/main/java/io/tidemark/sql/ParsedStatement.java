@@ -48,8 +48,6 @@ public final class ParsedStatement {
    * @throws SqlException with PostgreSQL's code if the statement is wrong or not supported
    */
   public BoundStatement bind(Catalog catalog, List<SqlType> declaredTypes, Zone zone) {
-    Parameters parameters = new Parameters(declaredTypes);
-    Statement statement = StatementBinder.bind(tree, script, catalog, parameters, zone);
-    return new BoundStatement(statement, parameters.types());
+    return StatementBinder.bind(tree, script, catalog, new Parameters(declaredTypes), zone);
   }
 }

@@ -32,6 +32,7 @@ final class Definitions {
       case Statement.Drop drop -> "DROP " + drop.kind().keywords();
       case Statement.PauseSource _, Statement.ReconnectSource _ -> "ALTER SOURCE";
       case Statement.Steps _ -> "COMMIT";
+      case Statement.ChangeRights rights -> rights.grants() ? "GRANT" : "REVOKE";
       case Statement.ChangeUser user -> user.verb() + " ROLE";
     };
   }

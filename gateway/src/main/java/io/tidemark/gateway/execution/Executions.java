@@ -71,17 +71,18 @@ public final class Executions {
     };
   }
 
-  /** Throws if a {@linkplain Plan#isShortQuery short query} may not run. */
-  public static void checkShortQuery(
+  /** Throws if a {@linkplain Plan#isShortQuery short query} may not run, and returns any limits to what it shows. */
+  public static @Nullable Restriction checkShortQuery(
       Cluster cluster, String user, Duration maxStaleness, Plan plan, Snapshot snapshot) {
-    Privileges.check(cluster, user, plan);
+    Restriction restriction = Privileges.check(cluster, user, plan);
     Reads.checkStaleness(requireNonNull(plan.query()).reads(), snapshot, maxStaleness);
+    return restriction;
   }
 
   /** Starts a short query that has been checked, as a transaction of its own. */
   public static Execution startShortQuery(
-      PreparedQuery query, Snapshot snapshot, Vector[] parameters) {
-    return new Reading(query.open(Reads.context(snapshot, parameters)), false);
+      PreparedQuery query, Snapshot snapshot, Vector[] parameters, @Nullable Restriction restriction) {
+    return new Reading(Reads.open(query, snapshot, parameters, restriction), false);
   }
 
   /** Returns what tells a client that a query has ended. */

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.execution;
 
+import org.jspecify.annotations.Nullable;
+import io.tidemark.plan.Catalog;
 import io.tidemark.client.Cluster;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
@@ -13,15 +15,15 @@ import io.tidemark.types.SqlState;
 final class Privileges {
   private Privileges() {}
 
-  static void check(Cluster cluster, String name, Plan plan) {
+  /** Throws unless the user may run the plan. Returns null if the user reads everything. */
+  static @Nullable Restriction check(Cluster cluster, String name, Plan plan) {
     if (name.equals(User.BUILT_IN)) {
-      return;
+      return null;
     }
     // The newest catalog and not the statement's, or a pin would bring a dropped user back.
+    Catalog newest = cluster.newest().catalog();
     User user =
-        cluster
-            .newest()
-            .catalog()
+        newest
             .user(name)
             .orElseThrow(() ->
                 new SqlException(
@@ -38,6 +40,20 @@ final class Privileges {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: role \"%s\" may only read".formatted(name));
+    }
+    if (!user.restricted()) {
+      return null;
+    }
+    Restriction restriction = new Restriction(name, newest, plan);
+    restriction.requireGrants();
+    return restriction;
+  }
+
+  /** Checks a subscription, which follows its names from epoch to epoch. */
+  static void checkRunning(Cluster cluster, String name, Plan plan) {
+    Restriction restriction = check(cluster, name, plan);
+    if (restriction != null) {
+      restriction.requireGrantsIn(restriction.newest());
     }
   }
 

@@ -1,5 +1,10 @@
 package io.tidemark.gateway.execution;
 
+import org.jspecify.annotations.Nullable;
+import io.tidemark.types.Batch;
+import io.tidemark.plan.Relation;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Snapshot;
@@ -34,17 +39,36 @@ final class Reads {
     if (session.inBlock()) {
       session.transaction().keep(snapshot);
     }
-    return query.open(context(snapshot, parameters));
+    Restriction restriction =
+        Restriction.of(session.services().cluster(), session.user(), planning.plan());
+    return open(query, snapshot, parameters, restriction);
+  }
+
+  static Cursor open(
+      PreparedQuery query,
+      Snapshot snapshot,
+      Vector[] parameters,
+      @Nullable Restriction restriction) {
+    return restriction == null
+        ? query.open(context(snapshot, parameters))
+        : restriction.open(query, snapshot, parameters);
   }
 
   static QueryContext context(Snapshot snapshot, Vector[] parameters) {
+    return context(snapshot, parameters, snapshot::rows);
+  }
+
+  static QueryContext context(
+      Snapshot snapshot,
+      Vector[] parameters,
+      Function<Relation.Virtual, CompletableFuture<Batch>> systemTables) {
     return new QueryContext(
         parameters,
         snapshot,
         snapshot.epoch(),
         snapshot.timeMicros(),
         snapshot.errors(),
-        snapshot::rows);
+        systemTables);
   }
 
   static void checkStaleness(List<RelationId> reads, Snapshot snapshot, Duration limit) {

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.gateway.planning.Plan;
+import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Cluster;
@@ -36,12 +38,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param copy the options of the COPY that it is written as, if it is
  * @param checkAccess throws once the user may no longer read
+ * @param asShown returns what the user may see of an error
  */
 public record Subscribing(
     Subscription subscription,
     List<Column> columns,
     @Nullable Map<String, String> copy,
-    Runnable checkAccess)
+    Runnable checkAccess,
+    UnaryOperator<SqlException> asShown)
     implements Execution {
   static Subscribing start(
       Session session, Planning planning, Statement.Subscribe statement, Vector[] parameters) {
@@ -69,8 +73,20 @@ public record Subscribing(
             pinEvery(statement),
             stalenessCheck(planning, settings.maxStaleness()));
     Subscriptions feeds = session.services().subscriptions();
+    Plan plan = planning.plan();
+    Restriction restriction = Restriction.of(cluster, session.user(), plan);
     if (statement.after() != null) {
-      subscription.resume(feeds, cluster.pinned(statement.after()), false);
+      subscription.resume(
+          feeds,
+          cluster
+              .pinned(statement.after())
+              .thenApply(pinned -> {
+                if (restriction != null) {
+                  restriction.requireGrantsIn(pinned.catalog());
+                }
+                return pinned;
+              }),
+          false);
     } else if (settings.readEpoch().isPresent()) {
       subscription.resume(feeds, CompletableFuture.completedFuture(planning.snapshot()), true);
     } else {
@@ -83,7 +99,11 @@ public record Subscribing(
         subscription,
         statement.columns(),
         statement.copy(),
-        () -> Privileges.check(session.services().cluster(), session.user(), planning.plan()));
+        () -> Privileges.checkRunning(cluster, session.user(), plan),
+        error -> {
+          Restriction now = Restriction.of(cluster, session.user(), plan);
+          return now == null ? error : now.withoutValues(error);
+        });
   }
 
   private static @Nullable Duration pinEvery(Statement.Subscribe statement) {

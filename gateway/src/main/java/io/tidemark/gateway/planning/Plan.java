@@ -1,5 +1,7 @@
 package io.tidemark.gateway.planning;
 
+import io.tidemark.plan.postgres.CatalogSchema;
+import io.tidemark.plan.Grants;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param query yields its rows, if it is a SELECT or COPY TO
  * @param calls what it asks of the session before that, as {@code pin_epoch()} does
  * @param usesShards whether it reads or writes stored rows
+ * @param named the relations that its user needs the right to read
+ * @param grants those of the catalog that it was planned for
  */
 public record Plan(
     Statement statement,
@@ -30,9 +34,33 @@ public record Plan(
     @Nullable List<Column> columns,
     @Nullable PreparedQuery query,
     List<SessionCall> calls,
-    boolean usesShards) {
+    boolean usesShards,
+    List<Relation> named,
+    Grants grants) {
+  private Plan(
+      Statement statement,
+      List<SqlType> parameterTypes,
+      @Nullable List<Column> columns,
+      @Nullable PreparedQuery query,
+      List<SessionCall> calls,
+      boolean usesShards) {
+    this(statement, parameterTypes, columns, query, calls, usesShards, List.of(), Catalog.EMPTY.grants());
+  }
 
   static Plan of(BoundStatement bound, Catalog catalog) {
+    Plan plan = prepare(bound, catalog);
+    return new Plan(
+        plan.statement,
+        plan.parameterTypes,
+        plan.columns,
+        plan.query,
+        plan.calls,
+        plan.usesShards,
+        bound.named().stream().filter(each -> CatalogSchema.find(each.id()).isEmpty()).toList(),
+        catalog.grants());
+  }
+
+  private static Plan prepare(BoundStatement bound, Catalog catalog) {
     Statement statement = bound.statement();
     List<SqlType> types = bound.parameterTypes();
     return switch (statement) {

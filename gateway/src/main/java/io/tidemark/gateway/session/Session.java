@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.plan.User;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Snapshot;
@@ -127,14 +128,22 @@ public final class Session implements AutoCloseable {
   CompletableFuture<Snapshot> snapshot(boolean usesShards) {
     CompletableFuture<Snapshot> kept = transaction.snapshot();
     if (kept != null) {
-      return kept;
+      return withPresentRights(kept);
     }
     OptionalLong pin = variables.current().readEpoch();
     boolean queued = usesShards && !admitted;
     admitted = true;
     return pin.isPresent()
-        ? services.cluster().pinned(pin.getAsLong())
+        ? withPresentRights(services.cluster().pinned(pin.getAsLong()))
         : confirmations.next(queued);
+  }
+
+  /** An old epoch needs no confirmation, but a REVOKE through another gateway must count at once. */
+  private CompletableFuture<Snapshot> withPresentRights(CompletableFuture<Snapshot> old) {
+    return user.equals(User.BUILT_IN)
+            || services.cluster().newest().catalog().user(user).filter(User::restricted).isEmpty()
+        ? old
+        : confirmations.next(false).thenCompose(_ -> old);
   }
 
   /** Returns a number that changes whenever a block ends. */

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.gateway.execution.Restriction;
 import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.model.snapshots.Unit;
@@ -37,6 +38,7 @@ final class ShortQuery implements Cluster.Confirmation {
   private @Nullable Future<?> timeout;
   private @Nullable Execution execution;
   private @Nullable Snapshot epoch;
+  private @Nullable Restriction restriction;
   private Snapshot.@Nullable Hold hold;
   private long rowsWritten;
   private int turns;
@@ -83,7 +85,7 @@ final class ShortQuery implements Cluster.Confirmation {
     }
     epoch = snapshot;
     try {
-      Executions.checkShortQuery(
+      restriction = Executions.checkShortQuery(
           shared.services.cluster(),
           profile.user(),
           profile.maxStaleness(),
@@ -114,7 +116,7 @@ final class ShortQuery implements Cluster.Confirmation {
     }
     acknowledge();
     try {
-      execution = Executions.startShortQuery(prepared(), requireNonNull(epoch), parameters());
+      execution = Executions.startShortQuery(prepared(), requireNonNull(epoch), parameters(), restriction);
     } catch (RuntimeException | StackOverflowError e) {
       fail(Waiter.forClient(e));
       return;

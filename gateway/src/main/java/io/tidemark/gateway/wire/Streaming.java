@@ -1,5 +1,7 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.types.SqlException;
+import java.util.function.UnaryOperator;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.gateway.execution.Subscribing;
@@ -21,6 +23,7 @@ final class Streaming {
   private final Client client;
   private final Subscription subscription;
   private final Runnable checkAccess;
+  private final UnaryOperator<SqlException> asShown;
   private final List<Column> columns;
   private final Formats formats;
   private final Zone zone;
@@ -39,6 +42,7 @@ final class Streaming {
     this.formats = formats;
     subscription = execution.subscription();
     checkAccess = execution.checkAccess();
+    asShown = execution.asShown();
     columns = execution.columns();
     zone = client.session().variables().current().zone();
     writer = copy == null ? null : new CopyWriter(CopyOptions.of(copy), columns, zone);
@@ -66,7 +70,7 @@ final class Streaming {
         break;
       }
       if (chunk == null || row == chunk.rows().size()) {
-        chunk = subscription.next();
+        chunk = nextChunk();
         row = 0;
       }
       if (chunk != null) {
@@ -80,6 +84,20 @@ final class Streaming {
     }
     client.out().flushSoon();
     return Running.Progress.BLOCKED;
+  }
+
+  private @Nullable Chunk nextChunk() {
+    Chunk next;
+    try {
+      next = subscription.next();
+    } catch (SqlException e) {
+      throw asShown.apply(e);
+    }
+    if (next != null) {
+      // It may be of an epoch that has come since the last check.
+      checkAccess.run();
+    }
+    return next;
   }
 
   private Running.Progress suspend() {

@@ -1,5 +1,6 @@
 package io.tidemark.plan.postgres;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
@@ -44,8 +45,16 @@ public final class CatalogRows {
   }
 
   public static Batch of(Relation table, Catalog catalog) {
+    return of(table, catalog, _ -> true, _ -> true);
+  }
+
+  /** Returns the rows about only some of the relations and users. */
+  public static Batch of(
+      Relation table, Catalog catalog, Predicate<Relation> relations, Predicate<User> users) {
     CatalogRows rows = new CatalogRows(table);
-    rows.fill(ClassEntry.allOf(catalog), catalog.users());
+    rows.fill(
+        ClassEntry.allOf(catalog).stream().filter(entry -> relations.test(entry.table())).toList(),
+        catalog.users().stream().filter(users).toList());
     return new Batch(rows.vectors, rows.vectors[0].size);
   }
 

@@ -153,8 +153,11 @@ async function logIn(user, password) {
       return logOut(password ? error : '');
     }
     mine.error = error;
-    if (!error) {
-      showOverview(results.filter(result => result.columns));
+    // A user who may not read the system tables still gets the query box.
+    if (!error || sqlstate === '42501') {
+      if (!error) {
+        showOverview(results.filter(result => result.columns));
+      }
       byId('who').textContent = `${user} on ${node}`;
       showLogin(false);
     }

@@ -36,6 +36,19 @@ definition
   | 'alter' 'materialized' 'view' qualifiedName 'resume'                      # resumeView
   | verb=('create' | 'alter') ('user' | 'role') name 'with'? userOption*      # defineUser
   | 'drop' ('user' | 'role') ('if' exists='exists')? name                     # dropUser
+  | (verb='grant' granted 'to' | verb='revoke' granted 'from') grantee (',' grantee)*
+      ('cascade' | 'restrict')?                                               # changeRights
+  ;
+
+granted: privileges 'on' grantTarget | name (',' name)*;
+privileges: all='all' 'privileges'? | privilege (',' privilege)*;
+privilege: ('select' | 'references' | 'create' | name) nameList?;
+grantee: name;
+
+grantTarget
+  : (all='all' 'tables' 'in')? schema='schema' name (',' name)*
+  | database='database' name
+  | 'table'? qualifiedName (',' qualifiedName)*
   ;
 
 userOption: NAME STRING?;
@@ -277,6 +290,7 @@ bareLabel
   | 'transaction' | 'trim' | 'uncommitted' | 'unknown' | 'update' | 'values' | 'varchar' | 'view'
   | 'work' | 'write' | 'zone'
   | 'conflict' | 'continue' | 'identity' | 'nothing' | 'restart' | 'truncate'
+  | 'database' | 'privileges' | 'revoke' | 'schema' | 'tables'
   ;
 
 reserved

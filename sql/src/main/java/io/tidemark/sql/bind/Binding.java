@@ -1,5 +1,8 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.types.RelationId;
+import java.util.TreeMap;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
@@ -34,6 +37,7 @@ public final class Binding {
   private final Typing typing;
   private final CatalogTerms catalogTerms;
   private final Map<QueryContext, String> subqueryNames = new HashMap<>();
+  private final Map<RelationId, Relation> named = new TreeMap<>();
   private long expressionNodes;
   private int tables;
 
@@ -91,7 +95,20 @@ public final class Binding {
     return catalogTerms;
   }
 
+  /** Returns the relations that the statement's own text has named so far. */
+  public List<Relation> named() {
+    return List.copyOf(named.values());
+  }
+
   public Relation relation(QualifiedNameContext written) {
+    Relation relation = find(written);
+    if (!inputs.isInsideView()) {
+      named.put(relation.id(), relation);
+    }
+    return relation;
+  }
+
+  private Relation find(QualifiedNameContext written) {
     String name = Names.relation(written);
     return catalog
         .find(name)

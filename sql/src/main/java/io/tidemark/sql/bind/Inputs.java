@@ -65,6 +65,10 @@ public final class Inputs {
             .toList();
   }
 
+  boolean isInsideView() {
+    return viewDepth > 0;
+  }
+
   /** Binds the text of a plain view that the statement names. */
   public <T> T inside(Relation.PlainView view, Supplier<T> binder) {
     Definition outer = earlier;

@@ -41,6 +41,28 @@ public final class Failures {
     };
   }
 
+  /**
+   * Returns whether an expression never fails, however its constants are chosen. Even a constant
+   * that fails would show that a row has reached it.
+   */
+  public static boolean tellsNothing(Expr expr) {
+    boolean safe =
+        switch (expr) {
+          case Expr.Call call ->
+              Exprs.isComparison(call)
+                  || call.function().startsWith("is ")
+                  || Set.of("and", "or", "not", "in", "= any", "array", "now")
+                      .contains(call.function());
+          case Expr.Cast cast ->
+              cast.type().precision() == SqlType.ANY
+                  && Functions.canCast(cast.operand().type(), cast.type(), CastContext.IMPLICIT)
+                  // A date can be too late for a timestamp, and a numeric too large for a float.
+                  && !ROOMY.contains(cast.operand().type().kind());
+          default -> true;
+        };
+    return safe && expr.children().stream().allMatch(Failures::tellsNothing);
+  }
+
   private static boolean isCaught(Expr.Call call) {
     return call.function().equals(Functions.VALUE_OR_NULL)
         || call.function().equals(Functions.ERROR_OF);

@@ -56,6 +56,12 @@ public sealed interface Node {
     }
   }
 
+  /**
+   * The rows of a view whose reader may not see the others. No condition that could fail passes it,
+   * since the error would tell of a hidden row.
+   */
+  record Barrier(Node input) implements Node {}
+
   /** Each row as often as a column says. */
   record Repeat(Node input, ColumnRef times) implements Node {}
 

@@ -53,6 +53,7 @@ public final class Nodes {
       case Node.Rank rank -> List.of(rank.input());
       case Node.Sort sort -> List.of(sort.input());
       case Node.Unnest unnest -> List.of(unnest.input());
+      case Node.Barrier barrier -> List.of(barrier.input());
       case Node.Repeat repeat -> List.of(repeat.input());
     };
   }
@@ -71,6 +72,7 @@ public final class Nodes {
       case Node.Union union -> columns.addAll(union.columns());
       case Node.Filter filter -> addColumns(filter.input(), columns);
       case Node.Sort sort -> addColumns(sort.input(), columns);
+      case Node.Barrier barrier -> addColumns(barrier.input(), columns);
       case Node.Repeat repeat -> addColumns(repeat.input(), columns);
       case Node.Unnest unnest -> {
         addColumns(unnest.input(), columns);
@@ -109,6 +111,7 @@ public final class Nodes {
       case Node.Scan _, Node.Rank _, Node.Repeat _ -> Stream.empty();
       case Node.Values values -> values.rows().stream().flatMap(List::stream);
       case Node.Filter filter -> filter.conditions().stream();
+      case Node.Barrier _ -> Stream.empty();
       case Node.Extend extend -> extend.definitions().values().stream();
       case Node.Unnest unnest -> unnest.elements().values().stream();
       case Node.Join join -> join.conditions().stream();
@@ -140,6 +143,7 @@ public final class Nodes {
   public static Node map(Node node, UnaryOperator<Node> input, UnaryOperator<Expr> expr) {
     return switch (node) {
       case Node.Scan scan -> scan;
+      case Node.Barrier barrier -> new Node.Barrier(input.apply(barrier.input()));
       case Node.Values(var rows, var columns) ->
           new Node.Values(rows.stream().map(row -> Expr.map(row, expr)).toList(), columns);
       case Node.Filter(var from, var conditions) ->

@@ -43,6 +43,7 @@ final class Lowering {
       case Node.Values(var rows, var columns) ->
           new Layout(new Rel.Values(rows, Exprs.types(columns)), List.copyOf(columns));
       case Node.Filter filter -> filter(filter, needed);
+      case Node.Barrier barrier -> atLeast(barrier.input(), needed);
       case Node.Extend extend -> extend(extend, needed);
       case Node.Join join -> join(join, needed);
       case Node.Aggregate aggregate -> aggregate(aggregate, needed);

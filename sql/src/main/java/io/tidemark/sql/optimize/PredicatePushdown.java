@@ -24,6 +24,7 @@ final class PredicatePushdown {
       case Node.Scan _, Node.Values _ -> Nodes.filter(node, conditions);
       case Node.Filter filter ->
           push(filter.input(), Exprs.concat(filter.conditions(), conditions));
+      case Node.Barrier _ -> through(node, conditions, Failures::tellsNothing);
       case Node.Extend extend -> throughExtend(extend, conditions);
       case Node.Union union -> throughUnion(union, conditions);
       case Node.Join join -> throughJoin(join, conditions);

@@ -128,6 +128,7 @@ final class Decorrelator {
       case Node.Filter filter -> flattenFilter(filter);
       case Node.Join join -> flattenJoin(join);
       case Node.Union union -> flattenUnion(union);
+      case Node.Barrier barrier -> over(flatten(barrier.input()), in -> new Node.Barrier(in.node()));
       case Node.Sort sort -> flatten(Sorts.asRanking(sort, ids));
       case Node.Extend(var from, var definitions) ->
           over(flatten(from), in -> new Node.Extend(in.node(), definitions));

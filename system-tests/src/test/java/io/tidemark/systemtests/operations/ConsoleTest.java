@@ -44,6 +44,7 @@ class ConsoleTest {
               .formatted(Instant.now()));
       run(sql, "CREATE MATERIALIZED VIEW \"%s\" AS SELECT count(*) FROM orders".formatted(MARKUP));
       run(sql, "CREATE USER reader PASSWORD 'pässword'");
+      run(sql, "GRANT pg_read_all_data TO reader");
       run(sql, "SELECT pin_epoch()");
     }
   }
@@ -163,7 +164,7 @@ class ConsoleTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void nextLoginSeesNothingOfTheLastUser(boolean forced) throws Exception {
-    administer("DROP USER IF EXISTS ada", "CREATE USER ada PASSWORD 'old'");
+    administer("DROP USER IF EXISTS ada", "CREATE USER ada PASSWORD 'old'", "GRANT pg_read_all_data TO ada");
     open("ada", "old");
     page.query("SELECT upper('confidential')");
     page.awaitText("results", "CONFIDENTIAL");

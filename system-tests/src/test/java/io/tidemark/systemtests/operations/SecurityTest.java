@@ -53,6 +53,7 @@ class SecurityTest {
         "CREATE MATERIALIZED VIEW by_item AS SELECT item, sum(units) AS units FROM stock GROUP BY item");
     run(administrator, "INSERT INTO stock SELECT n, 2 FROM generate_series(1, 20000) AS n");
     run(administrator, "CREATE USER reader PASSWORD '" + READER_PASSWORD + "'");
+    run(administrator, "GRANT pg_read_all_data TO reader");
   }
 
   @AfterEach

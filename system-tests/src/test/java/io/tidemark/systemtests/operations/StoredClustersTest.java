@@ -1,5 +1,6 @@
 package io.tidemark.systemtests.operations;
 
+import java.sql.DriverManager;
 import static io.tidemark.systemtests.operations.Sql.await;
 import static io.tidemark.systemtests.operations.Sql.run;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -74,6 +75,7 @@ class StoredClustersTest {
           CREATE TABLE t (id BIGINT PRIMARY KEY, name TEXT, price NUMERIC(8, 2), weight NUMERIC, at TIMESTAMPTZ);
           CREATE INDEX ON t (name);
           CREATE USER reader PASSWORD 'stored';
+          GRANT pg_read_all_data TO reader;
           CREATE SOURCE orders (seller_id BIGINT, country TEXT, unit_price NUMERIC(12, 2))
             WITH (connector = 'marketplace', stream = 'orders', start = '2027-01-01T00:00:00Z', sellers = '20', events = '500');
           CREATE MATERIALIZED VIEW by_seller AS
@@ -107,6 +109,10 @@ class StoredClustersTest {
             .isEqualTo(Rows.of(sql, view.getValue()));
       }
       assertThat(run(sql, ORDERS)).isEqualTo("500");
+    }
+    try (Connection reader =
+        DriverManager.getConnection(cluster.jdbcUrl(1).replace("user=tidemark", "user=reader"))) {
+      assertThat(run(reader, ORDERS)).isEqualTo("500");
     }
   }
 

@@ -198,7 +198,10 @@ final class FromBinder {
     if (relation instanceof Relation.PlainView view) {
       BoundQuery query = binding.inputs().inside(view, () -> queryOf(view));
       List<Output> visible = binding.inputs().visible(view, Output.of(view, query.columns()));
-      return new Bound(query.node(), namespace(name, alias, visible, List.of()));
+      boolean guarded = !binding.definesView() && binding.catalog().grants().mention(view.id());
+      return new Bound(
+          guarded ? new Node.Barrier(query.node()) : query.node(),
+          namespace(name, alias, visible, List.of()));
     }
 
     List<ColumnRef> columns = binding.ids().next(relation.types());

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.grammar.SqlParser.ChangeRightsContext;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -75,6 +76,7 @@ final class DefinitionBinder {
       case ResumeViewContext resume ->
           Replacements.resume(userName(resume.qualifiedName()), binding.catalog());
       case DefineUserContext user -> UserBinder.bind(user);
+      case ChangeRightsContext rights -> RightsBinder.bind(rights);
       case DropUserContext user -> UserBinder.bind(user);
       default -> throw Errors.unknownRule(definition);
     };

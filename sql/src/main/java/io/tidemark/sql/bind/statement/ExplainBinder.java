@@ -15,10 +15,8 @@ import org.antlr.v4.runtime.ParserRuleContext;
 final class ExplainBinder {
   private ExplainBinder() {}
 
-  static Statement bind(
-      ExplainContext explain, String script, Catalog catalog, Parameters parameters, Zone zone) {
+  static Statement bind(ExplainContext explain, String script, Binding binding) {
     ParserRuleContext subject = explain.getChild(ParserRuleContext.class, 0);
-    Binding binding = new Binding(catalog, parameters, subject, zone);
     if (explain.query() != null) {
       return new Statement.ExplainQuery(StatementBinder.query(explain.query(), binding).plan());
     }

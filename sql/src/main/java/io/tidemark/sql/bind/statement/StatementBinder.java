@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.BoundStatement;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Statement;
@@ -28,18 +29,25 @@ public final class StatementBinder {
   private StatementBinder() {}
 
   /** {@code script} is the text that the statement was parsed from. */
-  public static Statement bind(
+  public static BoundStatement bind(
       StatementContext statement,
       String script,
       Catalog catalog,
       Parameters parameters,
       Zone zone) {
     ParserRuleContext rule = statement.getChild(ParserRuleContext.class, 0);
-    Binding binding = new Binding(catalog, parameters, rule, zone);
+    ParserRuleContext subject =
+        rule instanceof ExplainContext ? rule.getChild(ParserRuleContext.class, 0) : rule;
+    Binding binding = new Binding(catalog, parameters, subject, zone);
+    Statement bound = bind(rule, script, binding);
+    return new BoundStatement(bound, parameters.types(), binding.named());
+  }
+
+  private static Statement bind(ParserRuleContext rule, String script, Binding binding) {
     return switch (rule) {
       case QueryContext query -> query(query, binding);
       case DefinitionContext definition -> DefinitionBinder.bind(definition, script, binding);
-      case ExplainContext explain -> ExplainBinder.bind(explain, script, catalog, parameters, zone);
+      case ExplainContext explain -> ExplainBinder.bind(explain, script, binding);
       case WriteContext write -> new WriteBinder(binding).bind(write);
       case CopyContext copy -> CopyBinder.bind(copy, script, binding);
       case SubscribeContext subscribe -> SubscribeBinder.bind(subscribe, script, binding, null);

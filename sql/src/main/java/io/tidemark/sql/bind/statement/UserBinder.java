@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.plan.User;
 import com.google.common.base.Ascii;
 import io.tidemark.plan.Password;
 import io.tidemark.plan.Statement;
@@ -40,12 +41,16 @@ final class UserBinder {
       }
     }
     Verb verb = user.verb.getText().equals("create") ? Verb.CREATE : Verb.ALTER;
-    return new Statement.ChangeUser(verb, user.name().getText(), false, administrator, password);
+    String name = user.name().getText();
+    if (verb == Verb.CREATE && (name.equals("public") || name.equals(User.READ_ALL))) {
+      throw Errors.of(SqlState.DUPLICATE_OBJECT, "role name \"%s\" is reserved", name);
+    }
+    return new Statement.ChangeUser(verb, name, false, administrator, password, true);
   }
 
   static Statement bind(DropUserContext user) {
     return new Statement.ChangeUser(
-        Verb.DROP, user.name().getText(), user.exists != null, null, null);
+        Verb.DROP, user.name().getText(), user.exists != null, null, null, false);
   }
 
   private static Password password(String text) {

@@ -1,0 +1,218 @@
+package io.tidemark.systemtests.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.tidemark.testkit.LocalCluster;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+
+/** A seller reads what has been granted, and nothing else by any way. */
+@Timeout(180)
+class GrantsTest {
+  private static final String DENIED = "42501";
+
+  private static LocalCluster cluster;
+  private static Connection administrator;
+  private Connection seller;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws SQLException {
+    cluster = LocalCluster.start(dir, LocalCluster.Options.SMALL);
+    administrator = cluster.connect(0);
+    administer(
+        "CREATE TABLE sales (id INT PRIMARY KEY, shop INT, amount INT, note TEXT)",
+        "CREATE TABLE shops (shop INT PRIMARY KEY, owner TEXT)",
+        "INSERT INTO sales VALUES (1, 1, 10, '7'), (2, 2, 999, 'secret')",
+        "INSERT INTO shops VALUES (1, 'seller'), (2, 'rival')",
+        "CREATE INDEX by_shop ON sales (shop)",
+        "CREATE MATERIALIZED VIEW mine AS SELECT id, amount FROM sales WHERE shop = 1",
+        "CREATE VIEW own AS SELECT s.* FROM sales s JOIN shops USING (shop) WHERE owner = current_user");
+  }
+
+  @BeforeEach
+  void createSeller() throws SQLException {
+    administer("CREATE USER seller", "GRANT SELECT ON mine, own TO seller");
+    seller = connectSeller();
+  }
+
+  @AfterEach
+  void dropSeller() throws SQLException {
+    seller.close();
+    administer("DROP USER seller");
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    administrator.close();
+    cluster.close();
+  }
+
+  @Test
+  void onlyGrantedRelationsCanBeNamed() throws Exception {
+    assertThat(run(seller, "SELECT amount FROM mine")).containsExactly("10");
+    assertThat(run(seller, "SELECT amount FROM own WHERE id IN (1, 2)")).containsExactly("10");
+    for (String sql :
+        List.of(
+            "SELECT * FROM sales WHERE id = 2",
+            "SELECT * FROM sales WHERE shop = 2",
+            "SELECT (SELECT max(note) FROM tidemark.public.sales) FROM mine",
+            "WITH mine AS (TABLE sales) TABLE mine",
+            "SELECT * FROM own JOIN sales USING (id)",
+            "COPY sales TO STDOUT",
+            "COPY (TABLE sales) TO STDOUT",
+            "SUBSCRIBE sales",
+            "EXPLAIN SELECT * FROM sales",
+            "EXPLAIN CREATE MATERIALIZED VIEW x AS TABLE sales",
+            "TABLE tidemark.rejected_events",
+            "TABLE tidemark.skipped_rows",
+            "TABLE tidemark.sources",
+            "TABLE pg_stat_activity",
+            "CREATE VIEW x AS TABLE own",
+            "TRUNCATE sales",
+            "GRANT SELECT ON sales TO seller",
+            "GRANT pg_read_all_data TO seller")) {
+      assertThat(stateOf(() -> run(seller, sql))).as(sql).isEqualTo(DENIED);
+    }
+    StringWriter copied = new StringWriter();
+    seller.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY mine TO STDOUT", copied);
+    assertThat(copied).hasToString("1\t10\n");
+    assertThat(
+            run(
+                seller,
+                "SELECT table_name FROM information_schema.tables"
+                    + " WHERE table_schema IN ('public', 'tidemark')"))
+        .containsExactlyInAnyOrder("mine", "own");
+  }
+
+  @Test
+  void aRevokeThroughAnotherGatewayStopsEveryWayOfReading() throws SQLException {
+    String pin = run(seller, "SELECT pin_epoch()").getFirst();
+    try (Connection pinned = connectSeller();
+        Connection inBlock = connectSeller();
+        Subscriber subscriber = new Subscriber(connectSeller(), "SUBSCRIBE mine");
+        PreparedStatement prepared = seller.prepareStatement("SELECT sum(amount) FROM mine")) {
+      for (int run = 0; run < 20; run++) {
+        prepared.executeQuery().close();
+      }
+      run(pinned, "SET read_epoch = " + pin);
+      run(inBlock, "BEGIN");
+      assertThat(run(pinned, "TABLE mine")).isEqualTo(run(inBlock, "TABLE mine"));
+      assertThat(subscriber.until("commit", 0)).containsExactly("1 10");
+
+      administer("REVOKE SELECT ON mine FROM seller");
+      assertThat(stateOf(() -> run(pinned, "TABLE mine"))).isEqualTo(DENIED);
+      assertThat(stateOf(() -> run(inBlock, "TABLE mine"))).isEqualTo(DENIED);
+      assertThat(stateOf(prepared::executeQuery)).isEqualTo(DENIED);
+      assertThat(stateOf(() -> subscriber.until("commit", Long.MAX_VALUE))).isEqualTo(DENIED);
+    }
+  }
+
+  @Test
+  void aGrantFollowsAReplacementButReachesNoEarlierVersionAndNoNamesake() throws SQLException {
+    administer("CREATE MATERIALIZED VIEW shown AS SELECT amount FROM sales");
+    String broad = run(administrator, "SELECT pin_epoch()").getFirst();
+    administer(
+        "CREATE OR REPLACE MATERIALIZED VIEW shown AS SELECT amount FROM sales WHERE shop = 1",
+        "GRANT SELECT ON shown TO seller");
+    String narrow = run(administrator, "SELECT pin_epoch()").getFirst();
+    administer("CREATE OR REPLACE MATERIALIZED VIEW shown AS SELECT amount + 1 AS amount FROM mine");
+    assertThat(run(seller, "TABLE shown")).containsExactly("11");
+
+    assertThat(stateOf(() -> run(seller, "SUBSCRIBE shown AFTER " + broad))).isEqualTo(DENIED);
+    run(seller, "SET read_epoch = " + broad);
+    assertThat(stateOf(() -> run(seller, "TABLE shown"))).isEqualTo(DENIED);
+    run(seller, "SET read_epoch = " + narrow);
+    assertThat(run(seller, "TABLE shown")).containsExactly("10");
+
+    run(seller, "RESET read_epoch");
+    administer("DROP MATERIALIZED VIEW shown", "CREATE VIEW shown AS TABLE sales");
+    assertThat(stateOf(() -> run(seller, "TABLE shown"))).isEqualTo(DENIED);
+    administer("DROP VIEW shown");
+  }
+
+  @Test
+  void errorsTellNothingOfHiddenRows() throws SQLException {
+    assertThat(run(seller, "SELECT id FROM own WHERE note::int = 7")).containsExactly("1");
+    assertThat(run(seller, "SELECT id FROM own WHERE 1 / (amount - 999) = 0")).containsExactly("1");
+    assertThat(run(seller, "SELECT id FROM own WHERE amount = 999 AND id + 0 = 1 / 0")).isEmpty();
+
+    administer(
+        "CREATE MATERIALIZED VIEW broken AS SELECT id FROM sales WHERE note::int > 0",
+        "CREATE VIEW careless AS SELECT id FROM sales WHERE note::int > 0 AND shop + 0 = 1",
+        "GRANT SELECT ON broken, careless TO PUBLIC");
+    for (String sql : List.of("TABLE broken", "TABLE careless", "SUBSCRIBE broken")) {
+      assertThat(failureOf(() -> run(administrator, sql)).getMessage()).contains("secret");
+      SQLException shown = failureOf(() -> run(seller, sql));
+      assertThat(shown.getSQLState()).isEqualTo("22P02");
+      assertThat(shown.getMessage()).doesNotContain("secret");
+    }
+    administer("DROP MATERIALIZED VIEW broken", "DROP VIEW careless");
+  }
+
+  @Test
+  void aRevokeAlsoWorksOnAUserWhoReadsEverything() throws SQLException {
+    administer("GRANT pg_read_all_data TO seller");
+    assertThat(run(seller, "SELECT id FROM sales")).hasSize(2);
+    assertThat(run(seller, "TABLE tidemark.rejected_events")).isEmpty();
+    administer("REVOKE SELECT ON sales FROM seller");
+    assertThat(stateOf(() -> run(seller, "TABLE sales"))).isEqualTo(DENIED);
+    assertThat(run(seller, "TABLE shops")).hasSize(2);
+    administer("REVOKE ALL ON ALL TABLES IN SCHEMA public FROM seller");
+    assertThat(stateOf(() -> run(seller, "TABLE shops"))).isEqualTo(DENIED);
+    administer(
+        "GRANT CONNECT ON DATABASE tidemark TO seller; GRANT USAGE ON SCHEMA public TO seller;"
+            + " GRANT SELECT ON ALL TABLES IN SCHEMA public TO seller");
+    assertThat(run(seller, "TABLE sales")).hasSize(2);
+    assertThat(stateOf(() -> administer("GRANT INSERT ON sales TO seller"))).isEqualTo("0A000");
+    assertThat(stateOf(() -> administer("GRANT SELECT ON sales TO nobody"))).isEqualTo("42704");
+  }
+
+  private static Connection connectSeller() throws SQLException {
+    return DriverManager.getConnection(cluster.jdbcUrl(1).replace("user=tidemark", "user=seller"));
+  }
+
+  private static void administer(String... statements) throws SQLException {
+    for (String sql : statements) {
+      run(administrator, sql);
+    }
+  }
+
+  /** Returns the first column. */
+  private static List<String> run(Connection connection, String sql) throws SQLException {
+    List<String> values = new ArrayList<>();
+    try (Statement statement = connection.createStatement()) {
+      ResultSet rows = statement.execute(sql) ? statement.getResultSet() : null;
+      while (rows != null && rows.next()) {
+        values.add(rows.getString(1));
+      }
+    }
+    return values;
+  }
+
+  private static SQLException failureOf(ThrowingCallable action) {
+    return catchThrowableOfType(SQLException.class, action);
+  }
+
+  private static String stateOf(ThrowingCallable action) {
+    SQLException failure = failureOf(action);
+    return failure == null ? "success" : failure.getSQLState();
+  }
+}
