@@ -47,6 +47,7 @@ record NaiveRel(Engine engine) {
           rows(input).stream()
               .flatMap(row -> Collections.nCopies(Integer.parseInt(row.get(times)), row).stream())
               .toList();
+      case Rel.Window _ -> throw new AssertionError("a view has no window");
       case Rel.TopN topN -> top(topN);
       case Rel.Unnest _ -> throw new AssertionError("PostgreSQL is the reference for unnesting");
       case Rel.Sort(var input, var order, var offset, var limit) ->

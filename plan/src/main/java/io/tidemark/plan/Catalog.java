@@ -45,7 +45,14 @@ public record Catalog(
 
   /** Makes a catalog without builds or users. */
   public Catalog(long version, int nextId, List<Relation> userRelations) {
-    this(version, nextId, userRelations, List.of(), List.of(), Collections.emptySortedMap(), Collections.emptySortedMap());
+    this(
+        version,
+        nextId,
+        userRelations,
+        List.of(),
+        List.of(),
+        Collections.emptySortedMap(),
+        Collections.emptySortedMap());
   }
 
   /** Returns the system relations and then the users'. */
@@ -149,7 +156,8 @@ public record Catalog(
             List.copyOf(all),
             Stream.concat(builds.stream(), Stream.of(build)).toList(),
             users,
-            suspended, granted);
+            suspended,
+            granted);
     return relations.stream().anyMatch(Relation.View.class::isInstance)
         ? added
         : added.publishing(build);
@@ -213,7 +221,8 @@ public record Catalog(
         userRelations.stream().map(old -> old.id().equals(changed.id()) ? changed : old).toList(),
         builds,
         users,
-        suspended, granted);
+        suspended,
+        granted);
   }
 
   /** Returns the catalog in which a view, and every view over it, is no longer kept up to date. */
@@ -264,7 +273,8 @@ public record Catalog(
         userRelations,
         builds,
         Stream.concat(others, Stream.ofNullable(user)).toList(),
-        suspended, granted);
+        suspended,
+        granted);
   }
 
   private RelationList indexed() {

@@ -160,6 +160,20 @@ public sealed interface Rel {
     }
   }
 
+  /**
+   * The input's columns and then one for each call, in queries only.
+   *
+   * @param peerKeys how many of the sort keys tell peers apart. The others only break ties.
+   */
+  record Window(
+      Rel input, List<Integer> partition, List<SortKey> order, int peerKeys, List<WindowCall> calls)
+      implements Unary {
+    @Override
+    public List<SqlType> types() {
+      return Stream.concat(input.types().stream(), calls.stream().map(WindowCall::type)).toList();
+    }
+  }
+
   /** How {@link TopN} numbers rows that tie. */
   enum Ranking {
     ROW_NUMBER,

@@ -51,6 +51,13 @@ public final class Rels {
       case Rel.Repeat repeat -> new Rel.Repeat(inputs.getFirst(), repeat.times());
       case Rel.Unnest unnest -> new Rel.Unnest(inputs.getFirst(), unnest.arrays(), unnest.outer());
       case Rel.Union _ -> new Rel.Union(inputs);
+      case Rel.Window window ->
+          new Rel.Window(
+              inputs.getFirst(),
+              window.partition(),
+              window.order(),
+              window.peerKeys(),
+              window.calls().stream().map(call -> call.map(change)).toList());
       case Rel.Aggregate group -> new Rel.Aggregate(inputs.getFirst(), group.keys(), group.calls());
       case Rel.Join join ->
           new Rel.Join(
@@ -85,6 +92,7 @@ public final class Rels {
       case Rel.Values values -> values.rows().stream().flatMap(List::stream).toList();
       case Rel.Filter filter -> List.of(filter.condition());
       case Rel.Project project -> project.expressions();
+      case Rel.Window window -> window.calls().stream().flatMap(WindowCall::expressions).toList();
       case Rel.Join join -> Stream.ofNullable(join.condition()).toList();
       case Rel.Sort sort ->
           Stream.concat(Stream.ofNullable(sort.offset()), Stream.ofNullable(sort.limit())).toList();

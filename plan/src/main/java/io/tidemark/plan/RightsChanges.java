@@ -32,8 +32,7 @@ final class RightsChanges {
               .user(grantee)
               .orElseThrow(() ->
                   new SqlException(
-                      SqlState.UNDEFINED_OBJECT,
-                      "role \"%s\" does not exist".formatted(grantee)));
+                      SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(grantee)));
       if (change.scope() == ChangeRights.Scope.EVERYTHING) {
         return needingGrants(catalog, user, !change.grants());
       }
@@ -67,7 +66,8 @@ final class RightsChanges {
   private static Stream<Relation> inSchema(Catalog catalog, String schema) {
     return (schema.equals("public") ? catalog.userRelations() : SystemRelations.ALL)
         .stream()
-            .filter(relation -> !relation.building() && ObjectKind.of(relation) != ObjectKind.INDEX);
+            .filter(
+                relation -> !relation.building() && ObjectKind.of(relation) != ObjectKind.INDEX);
   }
 
   private static Relation named(Catalog catalog, String name) {

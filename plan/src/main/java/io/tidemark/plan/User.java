@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param password null if none has been set, so that no gateway which asks for one lets the user in
  * @param needsGrants false for a user who reads all relations, as those of release 0.1.0 do
  */
-public record User(String name, boolean administrator, @Nullable Password password, boolean needsGrants) {
+public record User(
+    String name, boolean administrator, @Nullable Password password, boolean needsGrants) {
   /** The administrator that every cluster has. It is not in the catalog. */
   public static final String BUILT_IN = "tidemark";
 

@@ -39,6 +39,6 @@ final class UserChanges {
             name,
             requireNonNullElse(change.administrator(), old.administrator()),
             change.password() == null ? old.password() : change.password(),
- old.needsGrants()));
+            old.needsGrants()));
   }
 }

@@ -11,7 +11,8 @@ import java.util.List;
  * @param parameterTypes the declared or inferred type of each parameter; never UNKNOWN
  * @param named the relations that its own text names, without those behind views
  */
-public record BoundStatement(Statement statement, List<SqlType> parameterTypes, List<Relation> named) {
+public record BoundStatement(
+    Statement statement, List<SqlType> parameterTypes, List<Relation> named) {
   public BoundStatement(Statement statement, List<SqlType> parameterTypes) {
     this(statement, parameterTypes, List.of());
   }

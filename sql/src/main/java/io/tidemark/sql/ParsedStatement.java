@@ -1,7 +1,6 @@
 package io.tidemark.sql;
 
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Statement;
 import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.bind.statement.StatementBinder;
 import io.tidemark.sql.grammar.SqlParser.StatementContext;

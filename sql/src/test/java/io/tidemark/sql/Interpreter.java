@@ -60,6 +60,7 @@ final class Interpreter {
       case Rel.Unnest unnest ->
           run(unnest.input()).stream().flatMap(row -> unnest(unnest, row).stream()).toList();
       case Rel.TopN top -> topN(top);
+      case Rel.Window _ -> throw new IllegalArgumentException("only queries are tested with this");
       case Rel.Sort sort ->
           run(sort.input()).stream()
               .sorted(comparator(sort.types(), sort.order()))

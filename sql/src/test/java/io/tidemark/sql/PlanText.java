@@ -41,6 +41,7 @@ final class PlanText {
                   join.condition() == null ? "" : " and " + of(join.condition()));
       case Rel.Unnest unnest -> "unnest " + unnest.arrays();
       case Rel.Repeat repeat -> "repeat by " + repeat.times();
+      case Rel.Window window -> "window by " + window.partition();
       case Rel.TopN top ->
           "top %d after %d per %s by %s"
               .formatted(top.limit(), top.offset(), top.partition(), order(top.order()));

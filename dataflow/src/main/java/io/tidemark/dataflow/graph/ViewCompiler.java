@@ -242,6 +242,8 @@ final class ViewCompiler {
       case Rel.Repeat repeat -> List.of(repeating(repeat));
       case Rel.Unnest unnest -> List.of(unnesting(unnest));
       case Rel.TopN topN -> List.of(ranking(topN));
+      case Rel.Window _ ->
+          throw SqlException.unsupported("this window function in a materialized view");
       case Rel.Sort _ ->
           throw SqlException.unsupported("OFFSET or LIMIT of this form in a materialized view");
     };

@@ -40,6 +40,13 @@ final class NumericArithmetic {
     registry.add("-", Overload.of(one, NUMERIC, NumericArithmetic::negate));
     registry.add("/", two, NUMERIC, a -> divide(a.decimal(0), divisor(a.decimal(1))));
     registry.add("%", two, NUMERIC, a -> remainder(a.decimal(0), a.decimal(1)));
+    registry.add("(variance)", two, NUMERIC, a -> variance(a.decimal(0), a.decimal(1)));
+    registry.add("(deviation)", two, NUMERIC, a -> root(variance(a.decimal(0), a.decimal(1))));
+    registry.add(
+        "(finite)",
+        List.of(SqlType.DOUBLE),
+        NUMERIC,
+        a -> Double.isFinite(a.real(0)) ? BigDecimal.valueOf(a.real(0)) : null);
     registry.add("div", two, NUMERIC, a -> quotient(a.decimal(0), a.decimal(1)));
     registry.add("+", one, NUMERIC, a -> a.decimal(0));
     registry.add("abs", one, NUMERIC, a -> a.decimal(0).abs());
@@ -109,6 +116,17 @@ final class NumericArithmetic {
     int scale =
         Math.max(MIN_SIGNIFICANT_DIGITS - weight * GROUP_DIGITS, Math.max(a.scale(), b.scale()));
     return a.divide(b, Math.min(scale, MAX_ROUNDED_SCALE), RoundingMode.HALF_UP);
+  }
+
+  private static BigDecimal variance(BigDecimal moment, BigDecimal pairs) {
+    return moment.signum() <= 0 ? BigDecimal.ZERO : divide(moment, pairs);
+  }
+
+  /** Unlike {@code sqrt}, this keeps the scale. */
+  private static BigDecimal root(BigDecimal value) {
+    int scale = value.scale() + 1;
+    return new BigDecimal(value.movePointRight(2 * scale).toBigInteger().sqrt(), scale)
+        .setScale(value.scale(), RoundingMode.HALF_UP);
   }
 
   /** Returns the power of 10,000 of the first group of digits. */

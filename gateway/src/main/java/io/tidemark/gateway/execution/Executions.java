@@ -71,7 +71,10 @@ public final class Executions {
     };
   }
 
-  /** Throws if a {@linkplain Plan#isShortQuery short query} may not run, and returns any limits to what it shows. */
+  /**
+   * Throws if a {@linkplain Plan#isShortQuery short query} may not run, and returns any limits to
+   * what it shows.
+   */
   public static @Nullable Restriction checkShortQuery(
       Cluster cluster, String user, Duration maxStaleness, Plan plan, Snapshot snapshot) {
     Restriction restriction = Privileges.check(cluster, user, plan);
@@ -81,7 +84,10 @@ public final class Executions {
 
   /** Starts a short query that has been checked, as a transaction of its own. */
   public static Execution startShortQuery(
-      PreparedQuery query, Snapshot snapshot, Vector[] parameters, @Nullable Restriction restriction) {
+      PreparedQuery query,
+      Snapshot snapshot,
+      Vector[] parameters,
+      @Nullable Restriction restriction) {
     return new Reading(Reads.open(query, snapshot, parameters, restriction), false);
   }
 

@@ -1,15 +1,15 @@
 package io.tidemark.gateway.execution;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.plan.Catalog;
 import io.tidemark.client.Cluster;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.User;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import org.jspecify.annotations.Nullable;
 
 /** Says which statements a session's user may run. */
 final class Privileges {

@@ -1,25 +1,25 @@
 package io.tidemark.gateway.execution;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.types.Batch;
-import io.tidemark.plan.Relation;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.postgres.CatalogSchema;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
+import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Opens queries under the session's rules. */
 final class Reads {

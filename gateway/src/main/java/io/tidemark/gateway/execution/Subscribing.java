@@ -1,12 +1,11 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.gateway.planning.Plan;
-import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Cluster;
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.copy.CopyOptions;
+import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Settings;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package io.tidemark.gateway.planning;
 
-import io.tidemark.plan.postgres.CatalogSchema;
-import io.tidemark.plan.Grants;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Grants;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.postgres.CatalogSchema;
 import io.tidemark.query.Explanations;
 import io.tidemark.query.PreparedQuery;
 import io.tidemark.sql.BoundStatement;
@@ -44,7 +44,15 @@ public record Plan(
       @Nullable PreparedQuery query,
       List<SessionCall> calls,
       boolean usesShards) {
-    this(statement, parameterTypes, columns, query, calls, usesShards, List.of(), Catalog.EMPTY.grants());
+    this(
+        statement,
+        parameterTypes,
+        columns,
+        query,
+        calls,
+        usesShards,
+        List.of(),
+        Catalog.EMPTY.grants());
   }
 
   static Plan of(BoundStatement bound, Catalog catalog) {

@@ -1,12 +1,12 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.plan.User;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.planning.SqlText;
+import io.tidemark.plan.User;
 import io.tidemark.query.Transaction;
 import io.tidemark.types.SqlType;
 import java.util.List;
@@ -138,7 +138,9 @@ public final class Session implements AutoCloseable {
         : confirmations.next(queued);
   }
 
-  /** An old epoch needs no confirmation, but a REVOKE through another gateway must count at once. */
+  /**
+   * An old epoch needs no confirmation, but a REVOKE through another gateway must count at once.
+   */
   private CompletableFuture<Snapshot> withPresentRights(CompletableFuture<Snapshot> old) {
     return user.equals(User.BUILT_IN)
             || services.cluster().newest().catalog().user(user).filter(User::restricted).isEmpty()

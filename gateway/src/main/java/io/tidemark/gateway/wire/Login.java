@@ -137,7 +137,8 @@ final class Login {
   private CompletableFuture<Optional<User>> find(String name) {
     if (name.equals(User.BUILT_IN)) {
       return CompletableFuture.completedFuture(
-          Optional.of(new User(name, true, security == null ? null : security.builtInPassword(), false)));
+          Optional.of(
+              new User(name, true, security == null ? null : security.builtInPassword(), false)));
     }
     return cluster
         .confirmed(channel.eventLoop())

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.gateway.execution.Restriction;
 import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.model.snapshots.Unit;
@@ -8,6 +7,7 @@ import io.tidemark.client.Cluster;
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.execution.Execution;
 import io.tidemark.gateway.execution.Executions;
+import io.tidemark.gateway.execution.Restriction;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Waiter;
 import io.tidemark.query.PreparedQuery;
@@ -85,12 +85,13 @@ final class ShortQuery implements Cluster.Confirmation {
     }
     epoch = snapshot;
     try {
-      restriction = Executions.checkShortQuery(
-          shared.services.cluster(),
-          profile.user(),
-          profile.maxStaleness(),
-          request.plan(),
-          snapshot);
+      restriction =
+          Executions.checkShortQuery(
+              shared.services.cluster(),
+              profile.user(),
+              profile.maxStaleness(),
+              request.plan(),
+              snapshot);
     } catch (RuntimeException e) {
       failed(Waiter.forClient(e));
       return;
@@ -116,7 +117,8 @@ final class ShortQuery implements Cluster.Confirmation {
     }
     acknowledge();
     try {
-      execution = Executions.startShortQuery(prepared(), requireNonNull(epoch), parameters(), restriction);
+      execution =
+          Executions.startShortQuery(prepared(), requireNonNull(epoch), parameters(), restriction);
     } catch (RuntimeException | StackOverflowError e) {
       fail(Waiter.forClient(e));
       return;

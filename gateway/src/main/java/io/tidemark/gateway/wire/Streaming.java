@@ -1,7 +1,5 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.types.SqlException;
-import java.util.function.UnaryOperator;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.gateway.execution.Subscribing;
@@ -10,10 +8,12 @@ import io.tidemark.gateway.subscribe.Chunk;
 import io.tidemark.gateway.subscribe.Subscription;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.text.Zone;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a subscription's rows as they come, as a result or as the data of COPY. */

@@ -189,6 +189,7 @@ final class Planner {
       case Rel.Aggregate _ -> "Aggregate";
       case Rel.TopN _ -> "Rank";
       case Rel.Unnest _ -> "Unnest";
+      case Rel.Window _ -> "Window";
       case Rel.Repeat _ -> "Repeat";
       case Rel.Sort sort when sort.order().isEmpty() ->
           sort.limit() == null && sort.offset() == null ? "Keep order" : "Limit";

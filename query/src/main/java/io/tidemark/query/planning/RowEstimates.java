@@ -38,6 +38,7 @@ final class RowEstimates {
       case Rel.Filter filter -> of(filter.input()) * KEPT_SHARE;
       case Rel.Unnest unnest -> of(unnest.input()) * ARRAY_ELEMENTS;
       case Rel.Repeat repeat -> of(repeat.input());
+      case Rel.Window window -> of(window.input());
       case Rel.Project project -> of(project.input());
       case Rel.Union union -> union.inputs().stream().mapToDouble(this::of).sum();
       case Rel.Aggregate group -> group.keys().isEmpty() ? 1 : of(group.input()) * KEPT_SHARE;

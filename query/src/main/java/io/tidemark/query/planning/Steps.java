@@ -17,6 +17,7 @@ import io.tidemark.query.operator.Shape;
 import io.tidemark.query.operator.Slice;
 import io.tidemark.query.operator.Sorter;
 import io.tidemark.query.operator.Unnest;
+import io.tidemark.query.operator.Windower;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
@@ -49,6 +50,7 @@ final class Steps {
       case Rel.Sort sort -> with(needed, sort.order().stream().map(SortKey::column).toList());
       case Rel.Repeat repeat -> with(needed, List.of(repeat.times()));
       case Rel.Unnest unnest -> with(needed.get(0, unnest.input().types().size()), unnest.arrays());
+      case Rel.Window window -> Shape.whole(window.input().types()).needed();
       case Rel.TopN top -> Shape.whole(top.input().types()).needed();
     };
   }
@@ -84,6 +86,10 @@ final class Steps {
       case Rel.Unnest unnest ->
           execution -> new Unnest(execution, input.create(execution), unnest, shape);
       case Rel.TopN top -> rank(top, input);
+      case Rel.Window window -> {
+        RowSource.Factory rows = unweighted(input, Shape.whole(window.input().types()));
+        yield execution -> new Windower(execution, rows.create(execution), window);
+      }
       case Rel.Repeat repeat -> execution -> new Repeat(input.create(execution), repeat.times());
     };
   }

@@ -154,6 +154,7 @@ select
       ('where' where=expression)?
       ('group' 'by' groupBy=expressions)?
       ('having' having=expression)?
+      ('window' namedWindow (',' namedWindow)*)?
   ;
 
 target: (qualifiedName '.')? '*' | expression ('as' label | bareLabel)?;
@@ -241,7 +242,7 @@ primary
   | 'trim' '(' side=('both' | 'leading' | 'trailing')?
       (characters=expression? 'from')? expressions ')'                        # trim
   | functionName '(' (star='*' | ('all' | distinct='distinct')? expressions orderBy?)? ')'
-      ('filter' '(' 'where' filter=expression ')')? window?                   # call
+      withinGroup? ('filter' '(' 'where' filter=expression ')')? window?                   # call
   | keyword=('current_date' | 'current_timestamp' | 'localtimestamp' | 'current_user' | 'user'
       | 'current_role' | 'session_user' | 'current_catalog' | 'current_schema') # sessionValue
   | qualifiedName                                                             # column
@@ -249,7 +250,17 @@ primary
 
 constant: STRING | NUMBER | PARAMETER | 'true' | 'false' | 'null';
 when: 'when' expression 'then' expression;
-window: 'over' '(' ('partition' 'by' expressions)? orderBy? ')';
+withinGroup: 'within' 'group' '(' orderBy ')';
+window: 'over' (name | windowDefinition);
+namedWindow: name 'as' windowDefinition;
+windowDefinition: '(' name?? ('partition' 'by' expressions)? orderBy? frame? ')';
+
+frame
+  : unit=('rows' | 'range' | 'groups') ('between' frameBound 'and' frameBound | frameBound)
+      ('exclude' (excluded='current' 'row' | excluded=('group' | 'ties') | 'no' 'others'))?
+  ;
+
+frameBound: 'current' 'row' | ('unbounded' | value) side=('preceding' | 'following');
 intervalUnit: 'year' | 'month' | 'day' | 'hour' | 'minute' | 'second';
 
 type: (typeName | ('pg_catalog' '.')? name modifiers?) (dimensions+='[' NUMBER? ']')* array='array'?;
@@ -271,7 +282,7 @@ modifier: '-'? NUMBER;
 qualifiedName: name ('.' label)*;
 nameList: '(' name (',' name)* ')';
 functionName: qualifiedName | 'left' | 'right' | 'current_schema';
-name: bareLabel | intervalUnit | 'char' | 'character' | 'filter' | 'over' | 'precision' | 'varying' | 'without';
+name: bareLabel | intervalUnit | 'char' | 'character' | 'filter' | 'over' | 'precision' | 'varying' | 'within' | 'without';
 label: name | reserved;
 
 bareLabel
@@ -291,6 +302,8 @@ bareLabel
   | 'work' | 'write' | 'zone'
   | 'conflict' | 'continue' | 'identity' | 'nothing' | 'restart' | 'truncate'
   | 'database' | 'privileges' | 'revoke' | 'schema' | 'tables'
+  | 'current' | 'exclude' | 'following' | 'groups' | 'no' | 'others' | 'preceding' | 'range' | 'ties'
+  | 'unbounded'
   ;
 
 reserved

@@ -1,8 +1,5 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.types.RelationId;
-import java.util.TreeMap;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
@@ -19,11 +16,14 @@ import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.subquery.Subqueries;
 import io.tidemark.sql.syntax.Limits;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.text.Zone;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.antlr.v4.runtime.ParserRuleContext;
 
 /** The state of binding one statement. */

@@ -4,6 +4,7 @@ import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.WindowCall;
 import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,19 @@ public sealed interface Node {
    * since the error would tell of a hidden row.
    */
   record Barrier(Node input) implements Node {}
+
+  /** The input's columns and the results of window functions, as {@link Rel.Window} has them. */
+  record Window(
+      Node input,
+      List<ColumnRef> partition,
+      List<Order> order,
+      int peerKeys,
+      Map<ColumnRef, WindowCall> calls)
+      implements Node {
+    public Window with(Node newInput, List<ColumnRef> newPartition) {
+      return new Window(newInput, newPartition, order, peerKeys, calls);
+    }
+  }
 
   /** Each row as often as a column says. */
   record Repeat(Node input, ColumnRef times) implements Node {}

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.WindowCall;
 import io.tidemark.sql.syntax.Limits;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -51,6 +52,7 @@ public final class Nodes {
       case Node.Aggregate aggregate -> List.of(aggregate.input());
       case Node.Union union -> union.branches().stream().map(Node.Branch::input).toList();
       case Node.Rank rank -> List.of(rank.input());
+      case Node.Window window -> List.of(window.input());
       case Node.Sort sort -> List.of(sort.input());
       case Node.Unnest unnest -> List.of(unnest.input());
       case Node.Barrier barrier -> List.of(barrier.input());
@@ -93,6 +95,10 @@ public final class Nodes {
         columns.addAll(aggregate.keys());
         columns.addAll(aggregate.calls().keySet());
       }
+      case Node.Window window -> {
+        addColumns(window.input(), columns);
+        columns.addAll(window.calls().keySet());
+      }
       case Node.Rank rank -> {
         addColumns(rank.input(), columns);
         columns.add(rank.place());
@@ -115,6 +121,7 @@ public final class Nodes {
       case Node.Extend extend -> extend.definitions().values().stream();
       case Node.Unnest unnest -> unnest.elements().values().stream();
       case Node.Join join -> join.conditions().stream();
+      case Node.Window window -> window.calls().values().stream().flatMap(WindowCall::expressions);
       case Node.Aggregate aggregate ->
           aggregate.calls().values().stream().flatMap(Node.Aggregation::expressions);
       case Node.Union union -> union.branches().stream().flatMap(b -> b.values().stream());
@@ -172,6 +179,13 @@ public final class Nodes {
               position,
               outer);
       case Node.Repeat(var from, var times) -> new Node.Repeat(input.apply(from), times);
+      case Node.Window(var from, var partition, var order, int peerKeys, var calls) ->
+          new Node.Window(
+              input.apply(from),
+              partition,
+              order,
+              peerKeys,
+              new LinkedHashMap<>(Maps.transformValues(calls, call -> call.map(expr))));
       case Node.Rank rank -> rank.with(input.apply(rank.input()), rank.partition());
       case Node.Sort(var from, var order, var offset, var limit) ->
           new Node.Sort(

@@ -52,6 +52,8 @@ public final class Sorts {
               rank.offset(),
               rank.last(),
               rank.place());
+      case Node.Window(var input, var partition, var order, int peerKeys, var calls) ->
+          new Node.Window(input, partition, complete(order, input), peerKeys, calls);
       case Node other -> other;
     };
   }

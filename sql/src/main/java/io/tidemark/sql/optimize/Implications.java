@@ -36,6 +36,7 @@ final class Implications {
     List<Expr> conditions =
         switch (node) {
           case Node.Scan _, Node.Values _, Node.Union _ -> List.of();
+          case Node.Window window -> known(window.input());
           case Node.Barrier barrier -> known(barrier.input());
           case Node.Filter filter ->
               Exprs.concat(Exprs.conjuncts(filter.conditions()), known(filter.input()));

@@ -8,6 +8,7 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.SortKey;
+import io.tidemark.plan.WindowCall;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Node;
 import io.tidemark.sql.logical.Nodes;
@@ -49,6 +50,7 @@ final class Lowering {
       case Node.Aggregate aggregate -> aggregate(aggregate, needed);
       case Node.Union union -> union(union, needed);
       case Node.Rank rank -> rank(rank, needed);
+      case Node.Window window -> window(window, needed);
       case Node.Sort sort -> sort(sort, needed);
       case Node.Unnest unnest -> unnest(unnest, needed);
       case Node.Repeat(var from, var times) -> {
@@ -173,6 +175,30 @@ final class Lowering {
             emitsPlace);
     return new Layout(
         rel, Exprs.concat(input.values(), emitsPlace ? List.of(rank.place()) : List.of()));
+  }
+
+  private static Layout window(Node.Window window, Set<ColumnRef> needed) {
+    Map<ColumnRef, WindowCall> calls = Maps.filterKeys(window.calls(), needed::contains);
+    if (calls.isEmpty()) {
+      return atLeast(window.input(), needed);
+    }
+    Layout input =
+        narrowed(
+            window.input(),
+            Streams.concat(
+                needed.stream().filter(column -> !calls.containsKey(column)),
+                window.partition().stream(),
+                window.order().stream().map(Node.Order::column),
+                Exprs.columns(calls.values().stream().flatMap(WindowCall::expressions).toList())
+                    .stream()));
+    return new Layout(
+        new Rel.Window(
+            input.rel(),
+            input.positionsOf(window.partition()),
+            sortKeys(input, window.order()),
+            window.peerKeys(),
+            calls.values().stream().map(call -> call.map(input::resolve)).toList()),
+        Exprs.concat(input.values(), calls.keySet()));
   }
 
   private static Layout sort(Node.Sort sort, Set<ColumnRef> needed) {

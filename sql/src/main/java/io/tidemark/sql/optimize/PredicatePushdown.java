@@ -37,6 +37,8 @@ final class PredicatePushdown {
       case Node.Unnest unnest ->
           through(node, conditions, c -> Exprs.readsOnly(c, Nodes.columns(unnest.input())));
       case Node.Sort sort -> through(node, conditions, _ -> !sort.dropsRows());
+      case Node.Window window ->
+          through(node, conditions, c -> Exprs.readsOnly(c, window.partition()));
       case Node.Rank rank ->
           through(
               PlaceBounds.tighten(rank, conditions),

@@ -128,7 +128,8 @@ final class Decorrelator {
       case Node.Filter filter -> flattenFilter(filter);
       case Node.Join join -> flattenJoin(join);
       case Node.Union union -> flattenUnion(union);
-      case Node.Barrier barrier -> over(flatten(barrier.input()), in -> new Node.Barrier(in.node()));
+      case Node.Barrier barrier ->
+          over(flatten(barrier.input()), in -> new Node.Barrier(in.node()));
       case Node.Sort sort -> flatten(Sorts.asRanking(sort, ids));
       case Node.Extend(var from, var definitions) ->
           over(flatten(from), in -> new Node.Extend(in.node(), definitions));
@@ -138,6 +139,10 @@ final class Decorrelator {
           over(flatten(from), in -> new Node.Repeat(in.node(), times));
       case Node.Unnest(var from, var elements, var position, var keepsAll) ->
           over(flatten(from), in -> new Node.Unnest(in.node(), elements, position, keepsAll));
+      case Node.Window window ->
+          over(
+              flatten(window.input()),
+              in -> window.with(in.node(), in.keysAnd(window.partition())));
       case Node.Rank rank ->
           over(flatten(rank.input()), in -> rank.with(in.node(), in.keysAnd(rank.partition())));
       case Node.Values _, Node.Scan _ ->

@@ -44,18 +44,14 @@ final class UnsupportedSyntax {
   private static final List<Phrase> CLAUSES =
       phrases(
           """
-          with ties, with no data, within group,
-          tablesample, window, for update, for no key update, for share, for key share,
+          with ties, with no data,
+          tablesample, for update, for no key update, for share, for key share,
           returning, overriding, current of, grouping sets, group by distinct,
           group by all, similar to, overlaps, placing, variadic, current_time, localtime,
           unique, check, references, foreign key, generated, inherits, partition by, partition of,
           tablespace, deferrable, initially, and chain, and no chain, force quote, force null,
           force not null, is normalized, is document, rows from, collation for, freeze,
-          rows between = a window frame, rows unbounded = a window frame,
-          rows current = a window frame, rows ? preceding = a window frame,
-          range between = a window frame, range unbounded = a window frame,
-          range current = a window frame, groups between = a window frame,
-          ) over ? = a named window, from only = ONLY, update only = ONLY, join only = ONLY,
+          from only = ONLY, update only = ONLY, join only = ONLY,
           like any, like all, ilike any, ilike all, operator ( = OPERATOR(),
           [ [ = a multidimensional array, [ ? : = an array slice,
           [ : = an array slice, => = a named argument, := = a named argument,

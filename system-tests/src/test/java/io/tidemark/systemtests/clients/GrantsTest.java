@@ -133,7 +133,8 @@ class GrantsTest {
         "CREATE OR REPLACE MATERIALIZED VIEW shown AS SELECT amount FROM sales WHERE shop = 1",
         "GRANT SELECT ON shown TO seller");
     String narrow = run(administrator, "SELECT pin_epoch()").getFirst();
-    administer("CREATE OR REPLACE MATERIALIZED VIEW shown AS SELECT amount + 1 AS amount FROM mine");
+    administer(
+        "CREATE OR REPLACE MATERIALIZED VIEW shown AS SELECT amount + 1 AS amount FROM mine");
     assertThat(run(seller, "TABLE shown")).containsExactly("11");
 
     assertThat(stateOf(() -> run(seller, "SUBSCRIBE shown AFTER " + broad))).isEqualTo(DENIED);

@@ -164,7 +164,10 @@ class ConsoleTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void nextLoginSeesNothingOfTheLastUser(boolean forced) throws Exception {
-    administer("DROP USER IF EXISTS ada", "CREATE USER ada PASSWORD 'old'", "GRANT pg_read_all_data TO ada");
+    administer(
+        "DROP USER IF EXISTS ada",
+        "CREATE USER ada PASSWORD 'old'",
+        "GRANT pg_read_all_data TO ada");
     open("ada", "old");
     page.query("SELECT upper('confidential')");
     page.awaitText("results", "CONFIDENTIAL");

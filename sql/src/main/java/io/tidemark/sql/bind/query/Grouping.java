@@ -1,5 +1,7 @@
 package io.tidemark.sql.bind.query;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Binding;
@@ -36,10 +38,17 @@ final class Grouping {
     List<Expr> resolved = Expr.map(values, joins::resolve);
     Map<ColumnRef, Node.Aggregation> calls = new LinkedHashMap<>();
     aggregates.results().forEach((call, column) -> calls.put(column, call.map(joins::resolve)));
+    List<Expr> sorted = aggregates.beforeGrouping().values();
+    Map<Expr, Expr> sortedValues = Exprs.zip(sorted, Expr.map(sorted, joins::resolve));
     Extension extension = new Extension(joins.node(), binding.ids());
     keys.putAll(Exprs.zip(values, extension.columnsFor(resolved)));
-    this.node =
-        new Node.Aggregate(extension.node(), keys.values().stream().distinct().toList(), calls);
+    List<ColumnRef> groups = keys.values().stream().distinct().toList();
+    aggregates.groupedArguments().forEach(this::rewrite);
+    Node rows =
+        aggregates
+            .beforeGrouping()
+            .over(extension.node(), groups, value -> requireNonNull(sortedValues.get(value)));
+    this.node = new Node.Aggregate(rows, groups, calls);
   }
 
   Node node() {

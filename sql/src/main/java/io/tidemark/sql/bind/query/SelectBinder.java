@@ -64,7 +64,7 @@ final class SelectBinder {
     this.select = select;
     this.outer = outer;
     this.aggregates = new Aggregates(binding);
-    this.windows = new Windows(binding.ids());
+    this.windows = new Windows(binding.ids(), select.namedWindow());
   }
 
   BoundQuery bind(Ordering ordering) {
@@ -90,12 +90,12 @@ final class SelectBinder {
     track(Output.values(outputs));
     track(SortItem.values(order));
     track(distinctOn);
-    windows.places().keySet().forEach(window -> track(window.values()));
+    track(windows.values());
     if (!groupBy.isEmpty() || select.having != null || !aggregates.results().isEmpty()) {
       group(from.names(), unnest(groupBy), having);
     }
     joinSubqueries();
-    windows.places().forEach(this::rank);
+    node = windows.over(node, List.of(), this::valueOf);
     var _ = unnest(List.copyOf(current.values()));
     if (!distinctOn.isEmpty()) {
       keepFirstOfEach(distinctOn, order);
@@ -145,7 +145,7 @@ final class SelectBinder {
     if (!Collections.disjoint(read, aggregates.results().values())) {
       throw Errors.of(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
     }
-    if (!Collections.disjoint(read, windows.places().values())) {
+    if (!Collections.disjoint(read, windows.columns())) {
       throw Errors.of(SqlState.WINDOWING_ERROR, "window functions are not allowed in GROUP BY");
     }
     List<Expr> readers = Exprs.concat(current.keySet(), List.of(having));
@@ -170,7 +170,7 @@ final class SelectBinder {
 
   private void joinSubqueries() {
     for (Expr value : current.values()) {
-      if (Subqueries.occurInWith(value, windows.places().values())) {
+      if (Subqueries.occurInWith(value, windows.columns())) {
         throw SqlException.unsupported("a window function as the operand of IN or ANY (subquery)");
       }
     }
@@ -179,21 +179,17 @@ final class SelectBinder {
     node = joins.node();
   }
 
-  private void rank(Windows.Window window, ColumnRef place) {
-    rank(window, Node.Rank.UNBOUNDED, place);
-  }
-
-  private void rank(Windows.Window window, long last, ColumnRef place) {
+  private void keepFirst(Windows.Window window) {
     materialize(window.values());
     node =
         new Node.Rank(
             node,
             window.partition().stream().map(this::columnOf).distinct().toList(),
             SortItem.order(window.order(), this::columnOf),
-            window.ranking(),
+            Rel.Ranking.ROW_NUMBER,
             0,
-            last,
-            place);
+            1,
+            binding.ids().next(SqlType.BIGINT));
     Nodes.checkSize(node);
   }
 
@@ -206,10 +202,7 @@ final class SelectBinder {
           "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
     }
     List<SortItem> within = order.stream().filter(item -> !keys.contains(item.value())).toList();
-    rank(
-        new Windows.Window(Rel.Ranking.ROW_NUMBER, distinctOn, within),
-        1,
-        binding.ids().next(SqlType.BIGINT));
+    keepFirst(new Windows.Window(distinctOn, within));
   }
 
   private void distinct(List<Expr> outputs, List<SortItem> order) {

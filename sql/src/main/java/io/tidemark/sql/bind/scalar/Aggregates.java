@@ -14,24 +14,57 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.text.TypeNames;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The aggregate calls of one SELECT, in terms of count, sum, min and max. */
 public final class Aggregates {
-  static final Set<String> NAMES =
+  private static final Set<String> NAMES =
       Set.of("count", "sum", "min", "max", "avg", "bool_and", "bool_or", "every");
 
   private final Binding binding;
   private final Map<Node.Aggregation, ColumnRef> results = new LinkedHashMap<>();
 
+  private final Windows beforeGrouping;
+  private final List<Expr> grouped = new ArrayList<>();
+  private final @Nullable BiFunction<Node.Aggregation, SqlType, Expr> elsewhere;
+
   public Aggregates(Binding binding) {
+    this(binding, null);
+  }
+
+  /** {@code elsewhere} computes the counts, sums and extremes instead, as a window does. */
+  Aggregates(Binding binding, @Nullable BiFunction<Node.Aggregation, SqlType, Expr> elsewhere) {
     this.binding = binding;
+    this.elsewhere = elsewhere;
+    beforeGrouping = new Windows(binding.ids(), List.of());
+  }
+
+  static boolean isKnown(String name) {
+    return NAMES.contains(name)
+        || Statistics.OF_ONE.contains(name)
+        || Statistics.OF_PAIRS.contains(name);
+  }
+
+  /** Returns the windows over each group whose results some aggregates read. */
+  public Windows beforeGrouping() {
+    return beforeGrouping;
+  }
+
+  void requireGrouped(List<Expr> values) {
+    grouped.addAll(values);
+  }
+
+  /** Returns the arguments that must be the same for all rows of a group. */
+  public List<Expr> groupedArguments() {
+    return List.copyOf(grouped);
   }
 
   /** Returns each distinct aggregate and the column that stands for it. */
@@ -44,6 +77,12 @@ public final class Aggregates {
   }
 
   Expr call(String name, List<Expr> arguments, boolean distinct, @Nullable Expr filter) {
+    if (!NAMES.contains(name)) {
+      if (distinct) {
+        throw SqlException.unsupported(name + " with DISTINCT");
+      }
+      return new Statistics(this, binding.typing(), name, arguments, filter).result();
+    }
     if (arguments.size() != 1) {
       throw undefined(name, arguments);
     }
@@ -84,7 +123,9 @@ public final class Aggregates {
   }
 
   Expr add(Node.Aggregation aggregation, SqlType type) {
-    return results.computeIfAbsent(aggregation, _ -> binding.ids().next(type));
+    return elsewhere != null
+        ? elsewhere.apply(aggregation, type)
+        : results.computeIfAbsent(aggregation, _ -> binding.ids().next(type));
   }
 
   /** The DISTINCT and FILTER of one written call, which apply to each of its parts. */

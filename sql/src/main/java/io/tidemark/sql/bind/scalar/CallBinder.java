@@ -1,12 +1,10 @@
 package io.tidemark.sql.bind.scalar;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Splitter;
 import io.tidemark.expression.CastContext;
 import io.tidemark.expression.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
-import io.tidemark.plan.Rel;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Typing;
@@ -31,20 +29,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds function calls, those with a syntax of their own too. */
 final class CallBinder {
-  private static final Set<String> OTHER_POSTGRES_AGGREGATES =
-      Set.copyOf(
-          Splitter.on(' ')
-              .splitToList(
-                  """
-                  bit_and bit_or bit_xor corr covar_pop covar_samp \
-                  stddev stddev_pop stddev_samp \
-                  var_pop var_samp variance\
-                  """));
+  private static final Pattern OTHER_POSTGRES_AGGREGATES =
+      Pattern.compile("bit_(and|or|xor)|regr_(avg[xy]|count|r2|sx[xy]|syy)|(range|xml)_?agg");
 
   private final ExpressionBinder expressions;
   private final Typing typing;
@@ -90,18 +82,21 @@ final class CallBinder {
     String name = nameOf(call.functionName());
     checkSchema(call.functionName().qualifiedName());
     if (call.window() != null) {
-      return window(name, call);
+      return new WindowBinder(expressions).bind(name, call);
     }
-    if (Aggregates.NAMES.contains(name) || Collecting.AGGREGATES.contains(name)) {
+    if (call.withinGroup() != null
+        || OrderedSets.NAMES.contains(name)
+        || Aggregates.isKnown(name)
+        || Collecting.AGGREGATES.contains(name)) {
       return aggregate(name, call);
     }
-    if (OTHER_POSTGRES_AGGREGATES.contains(name)) {
+    if (OTHER_POSTGRES_AGGREGATES.matcher(name).matches()) {
       throw SqlException.unsupported("the aggregate " + name);
     }
     if (Set.of("row", "rollup", "cube", "grouping").contains(name)) {
       throw SqlException.unsupported(Ascii.toUpperCase(name));
     }
-    if (Windows.RANKINGS.containsKey(name)) {
+    if (WindowBinder.NAMES.contains(name)) {
       throw Errors.of(
           SqlState.WRONG_OBJECT_TYPE, "window function %s requires an OVER clause", name);
     }
@@ -203,12 +198,22 @@ final class CallBinder {
     List<Expr> arguments = inner.bind(call.expressions());
     Expr filter =
         call.filter == null ? null : inner.in(Clause.plain("FILTER")).condition(call.filter);
+    List<SortItem> within =
+        SortItem.of(
+            call.withinGroup() == null ? null : call.withinGroup().orderBy(),
+            key -> typing.settle(inner.bind(key)));
     Set<ColumnRef> read =
-        Exprs.columns(Exprs.concat(arguments, Stream.ofNullable(filter).toList()));
+        Exprs.columns(
+            Exprs.concat(
+                within.isEmpty() ? arguments : SortItem.values(within),
+                Stream.ofNullable(filter).toList()));
     if (!read.isEmpty() && read.stream().noneMatch(expressions.scope().names()::contains)) {
       throw SqlException.unsupported("an aggregate of only an outer query's columns");
     }
     Aggregates aggregates = expressions.clause().requireAggregates();
+    if (!within.isEmpty() || OrderedSets.NAMES.contains(name)) {
+      return OrderedSets.bind(name, arguments, within, filter, aggregates, expressions.binding());
+    }
     if (collects) {
       List<SortItem> order = SortItem.of(call.orderBy(), key -> typing.settle(inner.bind(key)));
       return new Collecting(expressions.binding(), "the aggregate " + name)
@@ -217,21 +222,5 @@ final class CallBinder {
     return call.star != null && name.equals("count")
         ? aggregates.countRows(filter)
         : aggregates.call(name, arguments, call.distinct != null, filter);
-  }
-
-  private Expr window(String name, CallContext call) {
-    Rel.Ranking ranking = Windows.RANKINGS.get(name);
-    if (ranking == null || call.expressions() != null) {
-      throw SqlException.unsupported("the window function " + name);
-    }
-    refuseAggregateSyntax(name, call);
-    Clause clause = expressions.clause();
-    Windows windows = clause.requireWindows();
-    ExpressionBinder inner =
-        expressions.in(new Clause("window definitions", clause.aggregates(), null));
-    List<Expr> partition = Expr.map(inner.bind(call.window().expressions()), typing::settle);
-    List<SortItem> order =
-        SortItem.of(call.window().orderBy(), key -> typing.settle(inner.bind(key)));
-    return windows.add(new Windows.Window(ranking, partition, order));
   }
 }

@@ -1,14 +1,11 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.sql.bind.Binding;
-import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.ExplainContext;
 import io.tidemark.types.SqlException;
-import io.tidemark.types.text.Zone;
 import org.antlr.v4.runtime.ParserRuleContext;
 
 /** Binds EXPLAIN. */

@@ -22,7 +22,14 @@ final class RightsBinder {
   /** Only administrators have these, so revoking them from others changes nothing. */
   private static final Set<String> OF_ADMINISTRATORS =
       Set.of(
-          "insert", "update", "delete", "truncate", "references", "trigger", "create", "temporary",
+          "insert",
+          "update",
+          "delete",
+          "truncate",
+          "references",
+          "trigger",
+          "create",
+          "temporary",
           "temp");
 
   private RightsBinder() {}
@@ -37,7 +44,8 @@ final class RightsBinder {
     if (target == null) {
       if (!texts(statement.granted().name()).equals(List.of(User.READ_ALL))
           || grantees.contains(Grants.PUBLIC)) {
-        throw SqlException.unsupported("membership of roles, but for users in " + User.READ_ALL + ",");
+        throw SqlException.unsupported(
+            "membership of roles, but for users in " + User.READ_ALL + ",");
       }
       return new ChangeRights(grants, ChangeRights.Scope.EVERYTHING, List.of(), grantees);
     }

@@ -1,9 +1,9 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.sql.BoundStatement;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Statement;
+import io.tidemark.sql.BoundStatement;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;

@@ -1,0 +1,94 @@
+package io.tidemark.plan;
+
+import io.tidemark.types.SqlType;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** One function over the sorted rows of a partition. Its expressions are columns or constants. */
+public record WindowCall(Function function, List<Expr> arguments, Frame frame, SqlType type) {
+  /** The functions that the operator implements. The planner writes others in terms of them. */
+  public enum Function {
+    ROW_NUMBER,
+    RANK,
+    DENSE_RANK,
+    PERCENT_RANK,
+    CUME_DIST,
+    NTILE,
+    /** Takes a value, a distance and a default. So does {@link #LEAD}. */
+    LAG,
+    LEAD,
+    FIRST_VALUE,
+    LAST_VALUE,
+    NTH_VALUE,
+    COUNT,
+    SUM,
+    MIN,
+    MAX,
+    /**
+     * Takes the value by which the rows are sorted, with NULLs last, and a fraction or an array of
+     * them. So does {@link #PERCENTILE_DISC}, and {@link #MODE} takes only the value.
+     */
+    PERCENTILE_CONT,
+    PERCENTILE_DISC,
+    MODE
+  }
+
+  /** The rows that a function sees from the current one. */
+  public record Frame(Unit unit, Bound start, Bound end, Exclusion exclusion) {
+    public static final Frame DEFAULT =
+        new Frame(
+            Unit.RANGE,
+            new Bound(Side.UNBOUNDED_PRECEDING, List.of()),
+            new Bound(Side.CURRENT_ROW, List.of()),
+            Exclusion.NO_OTHERS);
+  }
+
+  /** What a frame's offsets count. */
+  public enum Unit {
+    ROWS,
+    RANGE,
+    GROUPS
+  }
+
+  /**
+   * One end of a frame.
+   *
+   * @param values for an offset in rows or groups, that offset. For one in a range, the last value
+   *     of the sort key that it takes in, and then the key in the same type.
+   */
+  public record Bound(Side side, List<Expr> values) {}
+
+  /** Where an end of a frame lies, from first to last. */
+  public enum Side {
+    UNBOUNDED_PRECEDING,
+    PRECEDING,
+    CURRENT_ROW,
+    FOLLOWING,
+    UNBOUNDED_FOLLOWING
+  }
+
+  /** What a frame leaves out. */
+  public enum Exclusion {
+    NO_OTHERS,
+    CURRENT_ROW,
+    GROUP,
+    TIES
+  }
+
+  public Stream<Expr> expressions() {
+    return Stream.of(arguments, frame.start.values, frame.end.values).flatMap(List::stream);
+  }
+
+  public WindowCall map(UnaryOperator<Expr> change) {
+    return new WindowCall(
+        function,
+        Expr.map(arguments, change),
+        new Frame(
+            frame.unit,
+            new Bound(frame.start.side, Expr.map(frame.start.values, change)),
+            new Bound(frame.end.side, Expr.map(frame.end.values, change)),
+            frame.exclusion),
+        type);
+  }
+}

@@ -1,0 +1,155 @@
+package io.tidemark.query.operator;
+
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.SortKey;
+import io.tidemark.query.Step;
+import io.tidemark.query.window.Operand;
+import io.tidemark.query.window.SortedRows;
+import io.tidemark.query.window.WindowFunction;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.codec.Field;
+import io.tidemark.types.codec.RowOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Holds and sorts its input, which has no weights, and adds the results of window functions. */
+public final class Windower implements RowSource {
+  /** Two arrays for the sort, and one for the starts of peer groups. */
+  private static final int INDEX_BYTES_PER_ROW = 3 * Integer.BYTES;
+
+  private final Execution execution;
+  private final RowSource input;
+  private final Rel.Window plan;
+  private final List<Field> peers;
+  private final MergeSort sort;
+  private final Execution.Reservation rowMemory;
+  private final Execution.Reservation functionMemory;
+  private final RowBuffer held;
+  private final RowBuffer output;
+  private final Vector[] columns;
+  private int[] chosen = {};
+  private boolean reading;
+  private @Nullable SortedRows rows;
+  private List<WindowFunction> functions = List.of();
+
+  public Windower(Execution execution, RowSource input, Rel.Window plan) {
+    this.execution = execution;
+    this.input = input;
+    this.plan = plan;
+    List<SqlType> types = plan.input().types();
+    List<Field> keys = SortKey.fields(plan.order(), types);
+    List<Field> order = new ArrayList<>(Field.of(types, plan.partition()));
+    order.addAll(keys);
+    peers = keys.subList(0, plan.peerKeys());
+    sort = new MergeSort(execution, new RowOrder(order));
+    rowMemory = execution.newReservation();
+    functionMemory = execution.newReservation();
+    held = new RowBuffer(Shape.whole(types));
+    output = new RowBuffer(Shape.whole(types));
+    columns = Batch.vectorsOf(plan.types());
+    System.arraycopy(output.columns(), 0, columns, 0, types.size());
+  }
+
+  @Override
+  public void open() {
+    reading = true;
+    rows = null;
+    held.clear();
+    input.open();
+  }
+
+  @Override
+  public Step next() {
+    while (reading) {
+      Step step = input.next();
+      switch (step) {
+        case Step.Wait _ -> {
+          return step;
+        }
+        case Step.Rows(Batch batch) -> take(batch);
+        case Step.Done _ -> {
+          sort.begin(held.columns(), held.size());
+          reading = false;
+        }
+      }
+    }
+    if (held.size() == 0) {
+      return Step.DONE;
+    }
+    if (rows == null) {
+      if (!sort.advance()) {
+        return Execution.YIELD;
+      }
+      rows = start();
+    }
+    while (!execution.shouldYield()) {
+      if (rows.findPeers(BATCH_ROWS)) {
+        return emit(rows);
+      }
+      execution.spend(BATCH_ROWS);
+    }
+    return Execution.YIELD;
+  }
+
+  private void take(Batch batch) {
+    chosen = Scratch.atLeast(chosen, batch.size());
+    Arrays.setAll(chosen, row -> row);
+    held.gather(batch, chosen, batch.size());
+    rowMemory.set(held.sizeBytes() + (long) INDEX_BYTES_PER_ROW * held.size());
+  }
+
+  private SortedRows start() {
+    SortedRows sorted =
+        new SortedRows(
+            held.columns(),
+            sort.sorted(),
+            held.size(),
+            Field.of(plan.input().types(), plan.partition()),
+            peers);
+    functions =
+        plan.calls().stream()
+            .map(call -> WindowFunction.of(call, sorted, expr -> operand(expr, sorted)))
+            .toList();
+    return sorted;
+  }
+
+  private Operand operand(Expr expr, SortedRows sorted) {
+    return expr instanceof Expr.ColumnRef column
+        ? new Operand(held.columns()[column.index()], sorted.order())
+        : new Operand(new Formula(execution, List.of(expr)).evaluateOnce()[0], null);
+  }
+
+  private Step emit(SortedRows sorted) {
+    int first = columns.length - functions.size();
+    for (int i = first; i < columns.length; i++) {
+      columns[i].clear();
+    }
+    chosen = Scratch.atLeast(chosen, BATCH_ROWS);
+    int count = 0;
+    long bytes = 0;
+    while (count < BATCH_ROWS && bytes < BATCH_BYTES && sorted.advance()) {
+      chosen[count++] = sorted.order()[sorted.position()];
+      bytes = 0;
+      for (int i = 0; i < functions.size(); i++) {
+        functions.get(i).append(columns[first + i]);
+        // One long text may be the result for every row.
+        bytes += columns[first + i] instanceof BytesVector texts ? texts.used : 0;
+      }
+    }
+    if (count == 0) {
+      return Step.DONE;
+    }
+    functionMemory.set(functions.stream().mapToLong(WindowFunction::sizeBytes).sum());
+    output.clear();
+    output.gather(held.batch(), chosen, count);
+    execution.spend((long) count * (1 + functions.size()));
+    return new Step.Rows(new Batch(columns, count));
+  }
+}

@@ -1,0 +1,178 @@
+package io.tidemark.query.window;
+
+import io.tidemark.plan.WindowCall;
+import io.tidemark.types.DecimalVector;
+import io.tidemark.types.Decimals;
+import io.tidemark.types.DoubleVector;
+import io.tidemark.types.Interval;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.ObjectVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A count, sum, minimum or maximum over a moving frame. It combines each row at most twice, however
+ * wide the frame is, and never subtracts one, which neither extremes nor floats would allow.
+ *
+ * @param <T> a partial result
+ */
+final class FrameAggregate<T> implements WindowFunction {
+  private static final int BYTES_PER_PARTIAL = 48;
+
+  private final Operand argument;
+  private final FrameCursor frame;
+  private final IntFunction<T> ofRow;
+  private final BinaryOperator<T> combine;
+  private final BiConsumer<T, Vector> finish;
+  private final @Nullable T ofNoRows;
+  private final List<Run> runs;
+
+  private FrameAggregate(
+      Operand argument,
+      FrameCursor frame,
+      IntFunction<T> ofRow,
+      BinaryOperator<T> combine,
+      BiConsumer<T, Vector> finish,
+      @Nullable T ofNoRows) {
+    this.argument = argument;
+    this.frame = frame;
+    this.ofRow = ofRow;
+    this.combine = combine;
+    this.finish = finish;
+    this.ofNoRows = ofNoRows;
+    runs = Stream.generate(() -> new Run()).limit(frame.from.length).toList();
+  }
+
+  static WindowFunction of(WindowCall call, Operand value, FrameCursor frame) {
+    BiConsumer<Long, Vector> asLong = (total, out) -> ((LongVector) out).add(total);
+    if (call.function() == WindowCall.Function.COUNT) {
+      return new FrameAggregate<>(value, frame, _ -> 1L, Long::sum, asLong, 0L);
+    }
+    if (call.function() != WindowCall.Function.SUM) {
+      int sign = call.function() == WindowCall.Function.MAX ? 1 : -1;
+      return new FrameAggregate<Integer>(
+          value,
+          frame,
+          position -> position,
+          (a, b) -> sign * value.compare(a, value, b) > 0 ? a : b,
+          value::copy,
+          null);
+    }
+    return switch (call.type().kind()) {
+      case BIGINT -> new FrameAggregate<>(value, frame, value::integer, Long::sum, asLong, null);
+      case NUMERIC ->
+          new FrameAggregate<BigDecimal>(
+              value,
+              frame,
+              value.values instanceof DecimalVector decimals
+                  ? position -> decimals.get(value.row(position))
+                  : position -> BigDecimal.valueOf(value.integer(position)),
+              BigDecimal::add,
+              (total, out) -> ((DecimalVector) out).add(Decimals.checked(total)),
+              null);
+      case REAL, DOUBLE ->
+          new FrameAggregate<Double>(
+              value,
+              frame,
+              position -> ((DoubleVector) value.values).values[value.row(position)],
+              (a, b) -> addFloats(a, b, call.type()),
+              (total, out) -> ((DoubleVector) out).add(total),
+              null);
+      default ->
+          new FrameAggregate<Interval>(
+              value,
+              frame,
+              position -> (Interval) ((ObjectVector) value.values).values[value.row(position)],
+              FrameAggregate::addIntervals,
+              (total, out) -> ((ObjectVector) out).add(total),
+              null);
+    };
+  }
+
+  private static double addFloats(double a, double b, SqlType type) {
+    double sum = type.kind() == SqlType.Kind.REAL ? (float) (a + b) : a + b;
+    if (Double.isInfinite(sum) && Double.isFinite(a) && Double.isFinite(b)) {
+      throw new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: overflow");
+    }
+    return sum;
+  }
+
+  private static Interval addIntervals(Interval a, Interval b) {
+    try {
+      return new Interval(
+          Math.addExact(a.months(), b.months()),
+          Math.addExact(a.days(), b.days()),
+          Math.addExact(a.micros(), b.micros()));
+    } catch (ArithmeticException _) {
+      throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "interval out of range");
+    }
+  }
+
+  @Override
+  public void append(Vector out) {
+    frame.advance();
+    T total = ofNoRows;
+    for (int run = 0; run < runs.size(); run++) {
+      total = both(total, runs.get(run).moveTo(frame.from[run], frame.to[run]));
+    }
+    if (total == null) {
+      out.addNull();
+    } else {
+      finish.accept(total, out);
+    }
+  }
+
+  @Override
+  public long sizeBytes() {
+    return runs.stream().mapToLong(run -> (long) run.front.size() * BYTES_PER_PARTIAL).sum();
+  }
+
+  private @Nullable T both(@Nullable T first, @Nullable T second) {
+    if (first == null || second == null) {
+      return first == null ? second : first;
+    }
+    return combine.apply(first, second);
+  }
+
+  private @Nullable T valueAt(int position) {
+    return argument.isNull(position) ? null : ofRow.apply(position);
+  }
+
+  /** A queue of rows, as two stacks. Rows enter the back, which is turned over when one leaves. */
+  private final class Run {
+    /** The results of the last one, two and more rows before {@link #middle}. */
+    private final List<@Nullable T> front = new ArrayList<>();
+
+    private @Nullable T back;
+    private int middle;
+    private int end;
+
+    @Nullable T moveTo(int from, int to) {
+      if (from > middle) {
+        front.clear();
+        T total = null;
+        for (int position = end - 1; position >= from; position--) {
+          total = both(valueAt(position), total);
+          front.add(total);
+        }
+        end = Math.max(end, from);
+        middle = end;
+        back = null;
+      }
+      for (; end < to; end++) {
+        back = both(back, valueAt(end));
+      }
+      return from == middle ? back : both(front.get(middle - 1 - from), back);
+    }
+  }
+}

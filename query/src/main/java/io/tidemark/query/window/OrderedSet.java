@@ -1,0 +1,108 @@
+package io.tidemark.query.window;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidemark.expression.Evaluator;
+import io.tidemark.expression.Functions;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.WindowCall;
+import io.tidemark.types.DoubleVector;
+import io.tidemark.types.ObjectVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.util.List;
+
+/**
+ * A percentile or the mode of a partition's values, of which NULLs come last and do not count. Only
+ * its first row gets the result, and an aggregate then picks it up.
+ */
+final class OrderedSet implements WindowFunction {
+  private final WindowCall call;
+  private final Operand value;
+  private final Operand fractions;
+  private final SortedRows rows;
+
+  OrderedSet(WindowCall call, List<Operand> arguments, SortedRows rows) {
+    this.call = call;
+    this.rows = rows;
+    value = arguments.getFirst();
+    fractions = arguments.getLast();
+  }
+
+  @Override
+  public void append(Vector out) {
+    int first = rows.start();
+    if (rows.position() != first || value.isNull(first) || fractions.isNull(first)) {
+      out.addNull();
+      return;
+    }
+    int endGroup = rows.endGroup - (value.isNull(rows.end() - 1) ? 1 : 0);
+    int count = rows.startOf(endGroup) - first;
+    if (call.function() == WindowCall.Function.MODE) {
+      value.copy(rows.startOf(largestGroup(endGroup)), out);
+    } else if (fractions.values instanceof ObjectVector arrays) {
+      Vector each = (Vector) arrays.values[fractions.row(first)];
+      Vector results = Vector.of(requireNonNullElse(call.type().element(), call.type()));
+      for (int i = 0; i < each.size; i++) {
+        percentile(each, i, count, results);
+      }
+      ((ObjectVector) out).add(results);
+    } else {
+      percentile(fractions.values, fractions.row(first), count, out);
+    }
+  }
+
+  private int largestGroup(int endGroup) {
+    int largest = rows.firstGroup;
+    for (int group = largest + 1; group < endGroup; group++) {
+      largest = sizeOf(group) > sizeOf(largest) ? group : largest;
+    }
+    return largest;
+  }
+
+  private int sizeOf(int group) {
+    return rows.startOf(group + 1) - rows.startOf(group);
+  }
+
+  private void percentile(Vector given, int row, int count, Vector out) {
+    if (given.isNull(row)) {
+      out.addNull();
+      return;
+    }
+    double fraction = ((DoubleVector) given).values[row];
+    if (!(fraction >= 0 && fraction <= 1)) {
+      throw new SqlException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "percentile value %s is not between 0 and 1"
+              .formatted(TextFormat.format(SqlType.DOUBLE, given, row)));
+    }
+    if (call.function() == WindowCall.Function.PERCENTILE_DISC) {
+      value.copy(rows.start() + Math.max(0, (int) Math.ceil(fraction * count) - 1), out);
+      return;
+    }
+    double place = fraction * (count - 1);
+    int below = rows.start() + (int) place;
+    double share = place - Math.floor(place);
+    if (share == 0) {
+      value.copy(below, out);
+    } else if (value.values instanceof DoubleVector numbers) {
+      double low = numbers.values[value.row(below)];
+      ((DoubleVector) out).add(low + share * (numbers.values[value.row(below + 1)] - low));
+    } else {
+      Expr low = interval(below);
+      Expr gap = Functions.call("-", List.of(interval(below + 1), low));
+      Expr part =
+          Functions.call(
+              "*", List.of(gap, new Expr.Literal(Double.toString(share), SqlType.DOUBLE)));
+      out.addFrom(Evaluator.valueOf(Functions.call("+", List.of(part, low))), 0);
+    }
+  }
+
+  private Expr interval(int position) {
+    return new Expr.Literal(
+        TextFormat.format(SqlType.INTERVAL, value.values, value.row(position)), SqlType.INTERVAL);
+  }
+}

@@ -1,0 +1,82 @@
+package io.tidemark.sql.bind.scalar;
+
+import com.google.common.base.Ascii;
+import io.tidemark.expression.CastContext;
+import io.tidemark.expression.Functions;
+import io.tidemark.plan.AggregateCall;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.WindowCall;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Typing;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.Node;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds the aggregates with WITHIN GROUP. A window over each group finds the result before the rows
+ * are grouped.
+ */
+final class OrderedSets {
+  static final Set<String> NAMES = Set.of("percentile_cont", "percentile_disc", "mode");
+
+  private OrderedSets() {}
+
+  static Expr bind(
+      String name,
+      List<Expr> direct,
+      List<SortItem> order,
+      @Nullable Expr filter,
+      Aggregates into,
+      Binding binding) {
+    if (!NAMES.contains(name) || binding.definesView()) {
+      throw SqlException.unsupported(
+          name + " WITHIN GROUP" + (binding.definesView() ? " in a materialized view" : ""));
+    }
+    if (order.isEmpty()) {
+      throw Errors.of(
+          SqlState.WRONG_OBJECT_TYPE,
+          "WITHIN GROUP is required for ordered-set aggregate %s",
+          name);
+    }
+    Typing typing = binding.typing();
+    Expr value = order.getFirst().value();
+    if (name.equals("percentile_cont") && !value.type().equals(SqlType.INTERVAL)) {
+      value = convertible(value, SqlType.DOUBLE) ? typing.implicit(value, SqlType.DOUBLE) : null;
+    }
+    boolean several = !direct.isEmpty() && direct.getFirst().type().element() != null;
+    SqlType fraction = several ? SqlType.arrayOf(SqlType.DOUBLE) : SqlType.DOUBLE;
+    if (value == null
+        || order.size() != 1
+        || direct.size() != (name.equals("mode") ? 0 : 1)
+        || (several && value.type().element() != null)
+        || !direct.stream().allMatch(each -> convertible(each, fraction))) {
+      throw Aggregates.undefined(name, Exprs.concat(direct, SortItem.values(order)));
+    }
+    Expr counted = filter == null ? value : Exprs.when(filter, value);
+    List<Expr> fractions = Expr.map(direct, each -> typing.implicit(each, fraction));
+    SqlType type = several ? SqlType.arrayOf(value.type()) : value.type();
+    Expr result =
+        into.beforeGrouping()
+            .add(
+                new Windows.Window(
+                    List.of(),
+                    List.of(new SortItem(counted, order.getFirst().descending(), false))),
+                new WindowCall(
+                    WindowCall.Function.valueOf(Ascii.toUpperCase(name)),
+                    Exprs.concat(List.of(counted), fractions),
+                    WindowCall.Frame.DEFAULT,
+                    type));
+    into.requireGrouped(fractions);
+    return into.add(Node.Aggregation.of(AggregateCall.Function.MIN, result), type);
+  }
+
+  private static boolean convertible(Expr value, SqlType type) {
+    return Functions.canCast(value.type(), type, CastContext.IMPLICIT);
+  }
+}
