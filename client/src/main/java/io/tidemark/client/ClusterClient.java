@@ -321,10 +321,8 @@ public final class ClusterClient implements Cluster {
               .whenCompleteAsync(
                   (_, failure) -> {
                     if (failure == null) {
-                      writes.submit(
-                          new WriteSender(platform.network(), feed, request, build),
-                          OUTCOME_UNKNOWN,
-                          result);
+                      new WriteCall(loop, platform.clock(), this::submit, result)
+                          .start(request, build);
                     } else {
                       result.completeExceptionally(failure);
                     }
@@ -332,6 +330,13 @@ public final class ClusterClient implements Cluster {
                   loop);
     }
     return result.whenComplete((_, _) -> writeBytesInFlight.addAndGet(-request.length));
+  }
+
+  private CompletableFuture<byte[]> submit(byte[] request, @Nullable RelationId build) {
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    use();
+    writes.submit(new WriteSender(platform.network(), feed, request, build), OUTCOME_UNKNOWN, answer);
+    return answer;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.plan.ViewError;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.LogRecord;
 import io.tidemark.plan.Build;
@@ -36,8 +37,13 @@ final class WriteTimers {
     List<Build> waiting =
         state.history().newestCatalog().builds().stream().filter(Build::awaitsWrites).toList();
     sinceNanos.keySet().retainAll(waiting.stream().map(Build::id).toList());
+    // It may be the transaction's own write, or one that this has to wait for.
+    boolean writing = state.history().latest().errors().stream().anyMatch(ViewError::isLargeWrite);
     List<LogRecord> records = new ArrayList<>();
     for (Build build : waiting) {
+      if (writing && isHeard.test(state.gatewayOf(build))) {
+        sinceNanos.remove(build.id());
+      }
       long waitedNanos = clock.nanos() - sinceNanos.computeIfAbsent(build.id(), _ -> clock.nanos());
       if (waitedNanos
           > (isHeard.test(state.gatewayOf(build)) ? PATIENCE_NANOS : PATIENCE_IN_SILENCE_NANOS)) {

@@ -20,6 +20,7 @@ public record ViewError(
       "a burst of joined or expiring rows is still being worked off";
   private static final String SUSPENDED = "is suspended: ";
   private static final String OVERLOAD = "its sources wait until a backlog has been worked off";
+  private static final String LARGE_WRITE = "a large write is being applied";
   private static final String LOST_RANKS =
       "CREATE OR REPLACE is needed, since release 0.1.0 did not keep all rows for dense_rank()";
   private static final String KEPT_REJECTIONS =
@@ -52,6 +53,11 @@ public record ViewError(
     return new ViewError(view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, KEPT_REJECTIONS, "", 1);
   }
 
+  /** Counts the writes that have changed some of a table's rows, and will change more. */
+  public static ViewError largeWrites(RelationId table, long writes) {
+    return new ViewError(table, SqlState.CANNOT_CONNECT_NOW, LARGE_WRITE, "", writes);
+  }
+
   /** Says that a join has stopped for good. */
   public static ViewError joinTooLarge(RelationId view, long maxPairs) {
     return new ViewError(
@@ -81,7 +87,12 @@ public record ViewError(
 
   /** Returns whether the error ends by itself. */
   public boolean passes() {
-    return message.equals(UNFINISHED_LOAD) || message.equals(BACKLOG) || holdsSources();
+    return isLargeWrite() || message.equals(UNFINISHED_LOAD) || message.equals(BACKLOG) || holdsSources();
+  }
+
+  /** Returns whether it is about a table, which is in the middle of a write. */
+  public boolean isLargeWrite() {
+    return message.equals(LARGE_WRITE);
   }
 
   /** Returns whether the view's sources must wait while the error lasts. */
@@ -102,6 +113,10 @@ public record ViewError(
   }
 
   public SqlException in(String viewName) {
+    if (isLargeWrite()) {
+      return new SqlException(
+          state, "%s to \"%s\" at this epoch; try a later one".formatted(message, viewName));
+    }
     if (message.startsWith(SUSPENDED)) {
       return new SqlException(
           state,

@@ -29,11 +29,12 @@ public final class Requests implements ShardRequests {
 
   @Override
   public byte[] write(
-      byte[] request,
-      Catalog catalog,
-      ShardWriter shard,
-      WriteAdmission admission,
-      BiConsumer<RelationId, Batch> changes) {
-    return ShardWrites.write(request, catalog, shard, admission, changes);
+      byte[] request, @Nullable RelationId build, WriteTarget target, WriteAdmission admission) {
+    return ShardWrites.write(request, build, target, admission).toBytes();
+  }
+
+  @Override
+  public void resumeWrites(WriteTarget target, WriteAdmission admission) {
+    ShardWrites.resume(target, admission);
   }
 }

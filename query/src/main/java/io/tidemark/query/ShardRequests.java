@@ -23,19 +23,20 @@ public interface ShardRequests {
   /**
    * Runs a transaction's writes against the latest state of users' tables, all or nothing.
    *
-   * @param changes gets each table's changed rows once the transaction is sure to succeed
-   * @throws SqlException if it fails, and then nothing was written
+   * @param build has the transaction's DDL, if there is any
+   * @return a {@link WriteResult}
+   * @throws SqlException if it fails, and then it has no effect
    */
   byte[] write(
-      byte[] request,
-      Catalog catalog,
-      ShardWriter shard,
-      WriteAdmission admission,
-      BiConsumer<RelationId, Batch> changes);
+      byte[] request, @Nullable RelationId build, WriteTarget target, WriteAdmission admission);
+
+  /** Does an epoch's part of the writes that are too large for one. Every epoch must call it. */
+  void resumeWrites(WriteTarget target, WriteAdmission admission);
 
   /** Runs a write however long it takes. */
   default byte[] write(
-      byte[] request, Catalog catalog, ShardWriter shard, BiConsumer<RelationId, Batch> changes) {
-    return write(request, catalog, shard, WriteAdmission.UNLIMITED, changes);
+      byte[] request, Catalog catalog, ShardWriter shard, WriteTarget.Listener changes) {
+    return write(
+        request, null, new WriteTarget(catalog, shard, 0, changes), WriteAdmission.UNLIMITED);
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.query;
 
+import io.tidemark.query.write.EditRequests;
+import io.tidemark.query.write.Upload;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -15,8 +17,9 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 
 /**
- * Gathers writes at a gateway into one request for {@link ShardRequests#write}. Until that is sent
- * they have no effect, so to roll back is to drop this object. One statement runs at a time, and
+ * Gathers writes at a gateway into one request for {@link ShardRequests#write}, and an {@link
+ * Upload} if they are many. Until that request is sent they have no effect, so to roll back is to
+ * close this object. One statement runs at a time, and
  * after a failure the transaction must be dropped.
  *
  * <p>Statements may read shards. Hold their epoch until their future completes, or cancel the
@@ -24,7 +27,7 @@ import java.util.function.LongConsumer;
  */
 public interface Transaction {
   /**
-   * The most that one transaction may change: the old and new rows, encoded, and 16 bytes for each.
+   * The most that one transaction may keep in memory: the old and new rows, encoded, and 16 bytes for each.
    * A node whose heap is less than eight times this allows less. More fails with 54000.
    */
   int MAX_REQUEST_BYTES = 64 << 20;
@@ -35,8 +38,8 @@ public interface Transaction {
    * @param memory is told, on any thread, how many bytes the writes take, and may throw to refuse
    *     them
    */
-  static Transaction begin(LongConsumer memory) {
-    return new PendingWrites(memory);
+  static Transaction begin(LongConsumer memory, Upload upload) {
+    return new PendingWrites(memory, upload);
   }
 
   /**
@@ -49,8 +52,9 @@ public interface Transaction {
       Catalog catalog,
       QueryContext context,
       Executor executor,
-      LongConsumer memory) {
-    return PendingWrites.requestFor(write, catalog, context, executor, memory);
+      LongConsumer memory,
+      Upload upload) {
+    return PendingWrites.requestFor(write, catalog, context, executor, memory, upload);
   }
 
   /**
@@ -58,7 +62,7 @@ public interface Transaction {
    * run.
    */
   static boolean needsScan(byte[] result) {
-    return rowCount(result) == ShardWrites.NEEDS_SCAN;
+    return WriteResult.of(result).equals(WriteResult.NEEDS_SCAN);
   }
 
   /**
@@ -70,13 +74,14 @@ public interface Transaction {
       Catalog catalog,
       QueryContext context,
       Executor executor,
-      LongConsumer memory) {
-    return ShardWrites.scannedRequest(write, catalog, context, executor, memory);
+      LongConsumer memory,
+      Upload upload) {
+    return EditRequests.scanned(write, catalog, context, executor, memory, upload);
   }
 
   /** Returns how many rows a request changed, given its result. */
   static long rowCount(byte[] result) {
-    return new WireReader(result).readLong();
+    return WriteResult.of(result).number();
   }
 
   /**
@@ -98,6 +103,15 @@ public interface Transaction {
   /** Returns whether there is nothing to commit. */
   boolean isEmpty();
 
-  /** Returns the request that commits all writes so far. */
+  /** Completes once it is time to {@link #insert} more. */
+  CompletableFuture<?> room();
+
+  /** Sends ahead what does not fit one request. No statement may follow. */
+  CompletableFuture<?> prepare();
+
+  /** Returns the request that commits all writes, once {@link #prepare} has completed. */
   byte[] request();
+
+  /** Frees what was sent ahead, unless its commit has begun. */
+  void close();
 }

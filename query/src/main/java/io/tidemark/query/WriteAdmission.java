@@ -1,10 +1,5 @@
 package io.tidemark.query;
 
-import io.tidemark.types.Batch;
-import io.tidemark.types.RelationId;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-
 /** Decides how much of an epoch one write may take. All views wait while a write runs. */
 public interface WriteAdmission {
   /** Admits everything. */
@@ -16,7 +11,22 @@ public interface WriteAdmission {
         }
 
         @Override
-        public void admit(Demand demand) {}
+        public boolean admits(Demand demand) {
+          return true;
+        }
+
+        @Override
+        public boolean fitsAtOnce(Demand demand) {
+          return true;
+        }
+
+        @Override
+        public boolean spend(long rows, long bytes) {
+          return true;
+        }
+
+        @Override
+        public void requireDisk() {}
       };
 
   /**
@@ -24,15 +34,26 @@ public interface WriteAdmission {
    *
    * @param rows how many it removes and adds
    * @param bytes the size of those
+   * @param viewBytes the most that the tables' indexes and views can make of them
    * @param grows whether a table gets more rows, or rows of twice the size
-   * @param changes gives a listener each table's changed rows, and changes nothing
    */
-  record Demand(
-      long rows, long bytes, boolean grows, Consumer<BiConsumer<RelationId, Batch>> changes) {}
+  record Demand(long rows, long bytes, long viewBytes, boolean grows) {}
 
   /** Returns whether an UPDATE or DELETE may examine so many more rows inside the epoch. */
   boolean mayScan(int rows, int bytes);
 
-  /** Throws unless there is room for a write. Nothing has been changed yet. */
-  void admit(Demand demand);
+  /**
+   * Returns whether a write may begin in this epoch, and throws if it is refused. Nothing has been
+   * changed yet.
+   */
+  boolean admits(Demand demand);
+
+  /** Returns whether the epoch has room for all of a write, whatever its views make of it. */
+  boolean fitsAtOnce(Demand demand);
+
+  /** Counts rows that have been written, and returns whether there is room for more. */
+  boolean spend(long rows, long bytes);
+
+  /** Throws if there is no disk space for keeping a large write until it is complete. */
+  void requireDisk();
 }

@@ -1,5 +1,6 @@
 package io.tidemark.query;
 
+import io.tidemark.query.write.Upload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -90,6 +91,10 @@ final class Client {
   }
 
   byte[] request(String sql, String... parameters) {
+    return request(Upload.none(), sql, parameters);
+  }
+
+  byte[] request(Upload upload, String sql, String... parameters) {
     BoundStatement bound = bind(sql);
     return await(
         Transaction.autocommit(
@@ -97,7 +102,21 @@ final class Client {
             database.catalog(),
             context(bound, access, parameters),
             access::defer,
-            _ -> {}));
+            _ -> {},
+            upload));
+  }
+
+  /** Returns the request of an UPDATE or DELETE that finds its rows as a query does. */
+  byte[] scan(Upload upload, String sql) {
+    BoundStatement bound = bind(sql);
+    return await(
+        Transaction.scan(
+            (Statement.Write) bound.statement(),
+            database.catalog(),
+            context(bound, access),
+            access::defer,
+            _ -> {},
+            upload));
   }
 
   long write(Transaction transaction, String sql, String... parameters) {

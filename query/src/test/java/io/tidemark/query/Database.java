@@ -1,5 +1,8 @@
 package io.tidemark.query;
 
+import io.tidemark.dataflow.pipeline.RowCost;
+import io.tidemark.plan.ViewError;
+import java.util.function.Consumer;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.DataflowPlan;
 import io.tidemark.dataflow.heap.HeapShard;
@@ -118,6 +121,33 @@ final class Database {
                     table, changes, shards.getFirst(), new Dataflow.EpochContext(0, this::phase)));
     runEpoch();
     return Transaction.rowCount(result);
+  }
+
+  /** Runs an epoch with some writes in it. */
+  void runEpoch(List<ViewError> notes, long timeMicros, Consumer<WriteTarget> writes) {
+    writes.accept(
+        new WriteTarget(
+            catalog,
+            shards.getFirst(),
+            timeMicros,
+            new WriteTarget.Listener() {
+              @Override
+              public void changed(RelationId table, Batch rows) {
+                Dataflow.EpochContext context = new Dataflow.EpochContext(0, Database.this::phase);
+                dataflow.tableChanged(table, rows, shards.getFirst(), context);
+              }
+
+              @Override
+              public RowCost costOf(RelationId table) {
+                return dataflow.costOf(table);
+              }
+
+              @Override
+              public void note(ViewError change) {
+                notes.add(change);
+              }
+            }));
+    runEpoch();
   }
 
   /** Runs a write whose views fail once its rows have been stored. */

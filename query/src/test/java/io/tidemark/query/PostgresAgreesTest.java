@@ -1,5 +1,6 @@
 package io.tidemark.query;
 
+import io.tidemark.query.write.Upload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.testkit.PostgresServer;
@@ -90,7 +91,7 @@ class PostgresAgreesTest {
   }
 
   private void compareTransaction(List<String> writes) throws SQLException {
-    Transaction transaction = Transaction.begin(_ -> {});
+    Transaction transaction = Transaction.begin(_ -> {}, Upload.none());
     postgres.execute("BEGIN");
     for (String write : writes) {
       Object expected = expectedOutcome(write);

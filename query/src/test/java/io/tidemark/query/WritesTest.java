@@ -1,5 +1,6 @@
 package io.tidemark.query;
 
+import io.tidemark.query.write.Upload;
 import static io.tidemark.query.Client.failureOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,7 +26,7 @@ class WritesTest {
               CREATE MATERIALIZED VIEW total AS SELECT sum(n) AS n FROM stock;
               """);
   private final Client client = new Client(database);
-  private final Transaction transaction = Transaction.begin(_ -> {});
+  private final Transaction transaction = Transaction.begin(_ -> {}, Upload.none());
 
   @BeforeEach
   void stockTwoItems() {
@@ -70,7 +71,7 @@ class WritesTest {
   @Test
   void upsertsOfConcurrentBatchesAreAllKept() {
     String add = "INSERT INTO stock VALUES ($1, 1) ON CONFLICT (id) DO UPDATE SET n = stock.n + $2";
-    Transaction other = Transaction.begin(_ -> {});
+    Transaction other = Transaction.begin(_ -> {}, Upload.none());
     for (String id : List.of("1", "3", "3")) {
       assertThat(client.write(transaction, add, id, "5")).isOne();
       assertThat(client.write(other, add, id, "100")).isOne();
@@ -163,7 +164,7 @@ class WritesTest {
   void aTakenKeyFailsTheStatementOrElseTheCommit() {
     assertThat(
             failureOf(
-                () -> client.write(Transaction.begin(_ -> {}), "INSERT INTO stock VALUES (1, 1)")))
+                () -> client.write(Transaction.begin(_ -> {}, Upload.none()), "INSERT INTO stock VALUES (1, 1)")))
         .isEqualTo(SqlState.UNIQUE_VIOLATION);
     client.write(transaction, "INSERT INTO stock VALUES (3, 1)");
     client.write("INSERT INTO stock VALUES (3, 2)");

@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import io.tidemark.query.write.Upload;
 import io.tidemark.client.Cluster;
 import io.tidemark.client.Snapshot;
 import io.tidemark.plan.Catalog;
@@ -95,7 +96,7 @@ final class Session {
       catalog = after;
     }
     Catalog defined = catalog;
-    Transaction writes = Transaction.begin(_ -> {});
+    Transaction writes = Transaction.begin(_ -> {}, Upload.none());
     Snapshot.Hold hold = snapshot.hold();
     CompletableFuture<?> written = CompletableFuture.completedFuture(true);
     for (String sql : inserts) {
@@ -126,7 +127,8 @@ final class Session {
                 snapshot.catalog(),
                 context(snapshot, value),
                 loop,
-                _ -> {}))
+                _ -> {},
+ new Upload(cluster::write)))
         .thenCompose(cluster::write)
         .thenApply(Transaction::rowCount);
   }

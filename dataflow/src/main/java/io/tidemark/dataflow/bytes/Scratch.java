@@ -5,6 +5,10 @@ import java.util.Arrays;
 
 /** Grows the arrays that row loops reuse from batch to batch. Contents are kept. */
 public final class Scratch {
+  /** How large a buffer of the exchange may stay. Each lane has several. */
+  public static final int KEPT_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 1024, 128 << 10, 1 << 20);
+
   private Scratch() {}
 
   public static int[] atLeast(int[] array, int length) {

@@ -14,7 +14,7 @@ import java.util.function.IntConsumer;
 /** The records of one stage of one shard, by channel: from parcels, and from nodes of that run. */
 public final class Inbox {
   /** A burst should not tie up its memory in every lane. */
-  private static final int MAX_KEPT_BYTES = 1 << 20;
+  private static final int MAX_KEPT_BYTES = Scratch.KEPT_BYTES;
 
   /** The rows lie here, in an operator's scratch memory, and twice in the shard's delta. */
   private static final int COPIES_OF_INPUT = 4;

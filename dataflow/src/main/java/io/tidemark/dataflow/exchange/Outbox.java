@@ -18,7 +18,7 @@ import java.util.List;
  */
 public final class Outbox {
   /** More than this moves into parcels at once, so a burst is not held twice. */
-  private static final int MAX_BUFFERED_BYTES = 1 << 20;
+  private static final int MAX_BUFFERED_BYTES = Scratch.KEPT_BYTES;
 
   private final int stage;
   private final int shardCount;

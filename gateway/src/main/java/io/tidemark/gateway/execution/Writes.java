@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.query.write.Upload;
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyReader;
@@ -43,10 +44,11 @@ final class Writes {
       // On its own, a statement runs on the latest state and cannot conflict.
       planning.holdEpoch();
       LongConsumer memory = transaction.memory();
+      Upload upload = transaction.newLoneUpload();
       return Pending.afterCancellable(
           startOn(
               background,
-              () -> Transaction.autocommit(write, catalog, context, background, memory)),
+              () -> Transaction.autocommit(write, catalog, context, background, memory, upload)),
           request -> send(session, write, parameters, request, 0));
     }
     transaction.keep(snapshot);
@@ -69,7 +71,8 @@ final class Writes {
             table,
             copy.columns(),
             session.variables().current().zone(),
-            rows -> writes.insert(table, rows)));
+            rows -> writes.insert(table, rows)),
+        writes::room);
   }
 
   static void checkWritable(Session session) {
@@ -116,11 +119,12 @@ final class Writes {
     Executor background = session.services().background();
     LongConsumer memory = session.transaction().memory();
     QueryContext context = Reads.context(latest, parameters);
+    Upload upload = session.transaction().newLoneUpload();
     Snapshot.Hold hold = latest.hold();
     CompletableFuture<byte[]> request =
         startOn(
             background,
-            () -> Transaction.scan(write, latest.catalog(), context, background, memory));
+            () -> Transaction.scan(write, latest.catalog(), context, background, memory, upload));
     var _ = request.whenComplete((_, _) -> hold.close());
     return request;
   }

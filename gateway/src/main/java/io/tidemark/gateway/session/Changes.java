@@ -52,7 +52,9 @@ public final class Changes {
 
   public CompletableFuture<?> commit(Transaction writes) {
     return track(
-        CompletableFuture.supplyAsync(writes::request, services.background())
+        Waiter.NOW
+            .thenComposeAsync(_ -> writes.prepare(), services.background())
+            .thenApplyAsync(_ -> writes.request(), services.background())
             .thenCompose(services.cluster()::write));
   }
 

@@ -30,6 +30,7 @@ record DdlCommit(Services services, CompletableFuture<?> cancel) {
     }
     Statement.Steps steps = new Statement.Steps(token, pending.steps(), true);
     return validate(steps)
+        .thenComposeAsync(_ -> writes.prepare(), services.background())
         .thenCompose(_ -> services.cluster().commit(steps, ids -> request(writes, ids), cancel));
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.query.write.Upload;
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.plan.Catalog;
@@ -14,23 +15,26 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the current transaction holds and has yet to commit. Nothing in here has reached the
- * cluster, so to roll back is to close it.
+ * What the current transaction holds and has yet to commit. Nothing in here has taken effect,
+ * so to roll back is to close it.
  */
 public final class OpenTransaction implements AutoCloseable {
   private static final int MAX_SAVEPOINTS = 10_000;
 
+  private final Services services;
   private final Capacity capacity;
   private @Nullable WriteMemory memory;
   private @Nullable CompletableFuture<Snapshot> snapshot;
   private Snapshot.@Nullable Hold hold;
   private long heldEpoch;
   private @Nullable Transaction writes;
+  private @Nullable Upload loneUpload;
   private @Nullable PendingDdl ddl;
   private final List<String> savepoints = new ArrayList<>();
 
-  OpenTransaction(Capacity capacity) {
-    this.capacity = capacity;
+  OpenTransaction(Services services) {
+    this.services = services;
+    capacity = services.capacity();
   }
 
   /** Returns the transaction's epoch, once it has one. */
@@ -73,9 +77,25 @@ public final class OpenTransaction implements AutoCloseable {
 
   public Transaction writes() {
     if (writes == null) {
-      writes = Transaction.begin(memory());
+      writes = Transaction.begin(memory(), new Upload(services.cluster()::write));
     }
     return writes;
+  }
+
+  /** Hands its writes, if it has any, to the caller, who must close them. */
+  @Nullable Transaction takeWrites() {
+    Transaction taken = writes;
+    writes = null;
+    return taken;
+  }
+
+  /** Returns an upload for a statement that is the whole transaction, in place of any earlier. */
+  public Upload newLoneUpload() {
+    if (loneUpload != null) {
+      loneUpload.abandon();
+    }
+    loneUpload = new Upload(services.cluster()::write);
+    return loneUpload;
   }
 
   /** Returns what its writes are charged to. */
@@ -140,6 +160,13 @@ public final class OpenTransaction implements AutoCloseable {
     if (memory != null) {
       memory.close();
     }
+    if (writes != null) {
+      writes.close();
+    }
+    if (loneUpload != null) {
+      loneUpload.abandon();
+    }
+    loneUpload = null;
     memory = null;
     snapshot = null;
     hold = null;

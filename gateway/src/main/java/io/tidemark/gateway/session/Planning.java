@@ -26,6 +26,7 @@ public final class Planning implements AutoCloseable {
   private Vector @Nullable [] constants;
   private Snapshot.@Nullable Hold hold;
   private boolean scanning;
+  private int polls;
   private @Nullable CompletableFuture<?> turn;
   private @Nullable CompletableFuture<?> earlyCommit;
 
@@ -67,8 +68,37 @@ public final class Planning implements AutoCloseable {
       session.waiter().await(plan);
       return false;
     }
+    if (needsLaterEpoch()) {
+      awaitLaterEpoch();
+      return false;
+    }
     List<String> lifted = text.constants();
     return lifted == null || readConstants(lifted) || advanceAsWritten();
+  }
+
+  /** A statement that is tied to its epoch gets a retryable error instead. */
+  private boolean needsLaterEpoch() {
+    if (!runs
+        || snapshot == null
+        || snapshot().errors().isEmpty()
+        || requireNonNull(plan).isCompletedExceptionally()
+        || session.transaction().snapshot() != null
+        || session.variables().current().readEpoch().isPresent()) {
+      return false;
+    }
+    return TableWaits.isLocked(plan(), snapshot())
+        || (TableWaits.POLL.multipliedBy(polls).compareTo(TableWaits.LONGEST_BACKPRESSURE) < 0
+            && TableWaits.addsToBacklog(plan(), snapshot()));
+  }
+
+  private void awaitLaterEpoch() {
+    close();
+    polls++;
+    turn = null;
+    snapshot = null;
+    plan = null;
+    session.confirmations().expire();
+    session.waiter().pause(TableWaits.POLL);
   }
 
   /**

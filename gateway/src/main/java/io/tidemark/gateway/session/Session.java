@@ -54,7 +54,7 @@ public final class Session implements AutoCloseable {
     changes = new Changes(services);
     variables = new Variables(settings);
     statements = new PreparedStatements(services.capacity());
-    transaction = new OpenTransaction(services.capacity());
+    transaction = new OpenTransaction(services);
     texts = services.capacity().newAccount();
   }
 
@@ -167,13 +167,18 @@ public final class Session implements AutoCloseable {
     // Whatever the outcome, the block is over.
     endBlock();
     PendingDdl ddl = transaction.ddl();
-    Transaction writes = transaction.hasWritten() ? transaction.writes() : null;
+    Transaction writes = transaction.takeWrites();
     transaction.close();
     if (ddl == null && (writes == null || writes.isEmpty())) {
       return NOTHING_TO_DO;
     }
     confirmations.expire();
-    return ddl != null ? changes.commit(ddl, writes) : changes.commit(requireNonNull(writes));
+    CompletableFuture<?> outcome =
+        ddl != null ? changes.commit(ddl, writes) : changes.commit(requireNonNull(writes));
+    if (writes != null) {
+      var _ = outcome.whenComplete((_, _) -> writes.close());
+    }
+    return outcome;
   }
 
   public void committed() {

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import java.time.Duration;
 import io.netty.channel.EventLoop;
 import io.tidemark.gateway.admission.Turns;
 import io.tidemark.types.SqlException;
@@ -87,6 +88,12 @@ public final class Waiter {
     CompletableFuture<?> turn = new CompletableFuture<>();
     awaited = turn;
     future.whenCompleteAsync((_, _) -> turns.execute(() -> arrived(turn)), rounds);
+  }
+
+  public void pause(Duration time) {
+    CompletableFuture<?> end = new CompletableFuture<>();
+    awaited = end;
+    var _ = loop.schedule(() -> arrived(end), time.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   public void yieldToOthers() {

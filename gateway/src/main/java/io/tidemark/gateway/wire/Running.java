@@ -88,7 +88,7 @@ final class Running implements AutoCloseable {
               : new Streaming(client, subscribing, formats, subscribing.copy());
       return streaming.advance(limit);
     }
-    if (receiving && execution instanceof CopyingIn copy && !receive(copy.reader())) {
+    if (receiving && execution instanceof CopyingIn copy && !receive(copy)) {
       return Progress.BLOCKED;
     }
     for (int sentThisTurn = 0; ; sentThisTurn++) {
@@ -166,15 +166,20 @@ final class Running implements AutoCloseable {
   }
 
   /** Returns true once the client has sent all of its data. */
-  private boolean receive(CopyReader reader) {
+  private boolean receive(CopyingIn copy) {
     while (receiving) {
+      CompletableFuture<?> room = copy.room().get();
+      if (!client.session().waiter().isReady(room)) {
+        return false;
+      }
+      var _ = Waiter.result(room);
       int type = client.in().nextType();
       if (type == Inbox.NONE) {
         return false;
       }
       Message message = client.in().take();
       switch (type) {
-        case Message.COPY_DATA -> reader.read(message.rest());
+        case Message.COPY_DATA -> copy.reader().read(message.rest());
         case Message.COPY_DONE -> receiving = false;
         case Message.COPY_FAIL ->
             throw new SqlException(

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.gateway.session.TableWaits;
 import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.model.snapshots.Unit;
@@ -79,7 +80,8 @@ final class ShortQuery implements Cluster.Confirmation {
     if (over) {
       return;
     }
-    if (snapshot.catalog().version() != request.catalogVersion()) {
+    if (snapshot.catalog().version() != request.catalogVersion()
+        || TableWaits.isLocked(request.plan(), snapshot)) {
       path.handOver(false);
       return;
     }

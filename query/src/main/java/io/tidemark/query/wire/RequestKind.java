@@ -15,6 +15,10 @@ public enum RequestKind {
   CHANGE_ROWS(4),
   RUN_STATEMENT(5),
   APPLY_SCANNED(32),
+  STAGE(40),
+  COMMIT_STAGED(41),
+  AWAIT_STAGED(42),
+  DISCARD_STAGED(43),
   BACKUP_PAGE(6);
 
   private static final List<RequestKind> ALL = List.of(values());

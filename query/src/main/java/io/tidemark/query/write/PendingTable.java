@@ -1,5 +1,8 @@
 package io.tidemark.query.write;
 
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlException;
+import java.util.OptionalInt;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.layout.RowWriter;
 import io.tidemark.dataflow.layout.StoredLayout;
@@ -36,7 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One table as a transaction sees it: the rows of its epoch, less those that it has removed, plus
- * its own.
+ * its own. Rows that are too many for the gateway's memory are sent ahead to the shard, and from
+ * then on the transaction can only add to the table.
  */
 final class PendingTable {
   private final Relation.Table table;
@@ -47,7 +51,7 @@ final class PendingTable {
   private final RowLog removed;
   private final Set<ByteBuffer> removedRows = new HashSet<>();
   private final Set<ByteBuffer> freedKeys = new HashSet<>();
-  private final HeapShard own = new HeapShard();
+  private HeapShard own = new HeapShard();
 
   /** Added rows whose keys nobody has checked. If no statement follows, only the commit does. */
   private final RowLog unchecked;
@@ -59,10 +63,16 @@ final class PendingTable {
 
   private TableWrites.Mode mode;
 
-  PendingTable(Relation.Table table, WriteBudget budget, TableWrites.Mode mode) {
+  private final Upload upload;
+
+  /** Names the table's pieces in the upload, once there are any. */
+  private OptionalInt slot = OptionalInt.empty();
+
+  PendingTable(Relation.Table table, WriteBudget whole, Upload upload, TableWrites.Mode mode) {
+    this.upload = upload;
     this.mode = mode;
     this.table = table;
-    this.budget = budget;
+    this.budget = new WriteBudget(whole);
     this.constraints = new Constraints(table);
     this.rowCodec = RowCodec.of(table.types());
     this.writer = StoredLayout.of(table).newWriter();
@@ -73,6 +83,48 @@ final class PendingTable {
   void insert(Batch rows) {
     Constraints.checkNotNull(table, rows);
     unchecked.add(rows);
+    sendAheadIfLarge();
+  }
+
+  WriteBudget budget() {
+    return budget;
+  }
+
+  OptionalInt slot() {
+    return slot;
+  }
+
+  void sendAheadIfLarge() {
+    // No later statement will look at a lone statement's rows.
+    boolean isFinal = slot.isPresent() || mode == TableWrites.Mode.ONE_STATEMENT;
+    if (upload.isPossible()
+        && budget.usedBytes() > (slot.isPresent() ? 1 : 2) * (long) Upload.PIECE_BYTES
+        && (isFinal || budget.isNearlyFull(unchecked.rowCount()))) {
+      sendAhead();
+    }
+  }
+
+  /** Moves all writes so far to the upload. */
+  void sendAhead() {
+    slot = slot.isPresent() ? slot : OptionalInt.of(upload.newSlot());
+    writes(table).pieces().forEach(piece -> upload.add(slot.getAsInt(), piece));
+    removed.discard();
+    unchecked.discard();
+    removedRows.clear();
+    freedKeys.clear();
+    deferred.clear();
+    own = new HeapShard();
+    budget.giveBackAll();
+    mode = mode == TableWrites.Mode.ONE_STATEMENT ? mode : TableWrites.Mode.PLAIN;
+  }
+
+  private void requireAllRows() {
+    if (slot.isPresent()) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "this transaction has written too many rows to \"%s\" to change them again; commit first"
+              .formatted(table.name()));
+    }
   }
 
   /**
@@ -80,6 +132,7 @@ final class PendingTable {
    */
   CompletableFuture<Long> edit(
       Statement.Write write, Catalog catalog, QueryContext context, StatementRun run) {
+    requireAllRows();
     RowEdit edit = new RowEdit(write, table, context);
     // The old forms of the transaction's own rows are not sent, so they are not counted.
     TableChange ofOwn =
@@ -103,6 +156,9 @@ final class PendingTable {
    * stored and no other kind of write has come before it. Such statements never conflict.
    */
   boolean tryToDefer(Proposals statement) {
+    if (slot.isPresent() && hasRows()) {
+      sendAhead();
+    }
     if (mode != TableWrites.Mode.ONE_STATEMENT) {
       if (!statement.action().alwaysWrites() || mode != TableWrites.Mode.PLAIN || hasRows()) {
         return false;
@@ -119,7 +175,7 @@ final class PendingTable {
 
   /** Makes all earlier writes visible to a statement that is about to run at the epoch. */
   CompletableFuture<?> catchUp(QueryContext context, StatementRun run) {
-    if (deferred.isEmpty()) {
+    if (deferred.isEmpty() || slot.isPresent()) {
       return checkKeys(context, run);
     }
     List<Proposals> earlier = List.copyOf(deferred);
@@ -130,6 +186,7 @@ final class PendingTable {
   /** Runs statements with ON CONFLICT at the epoch, and completes with their row count. */
   CompletableFuture<Long> merge(
       List<Proposals> statements, boolean oneStatement, QueryContext context, StatementRun run) {
+    requireAllRows();
     HeapShard seen = new HeapShard();
     Consumer<Batch> see =
         rows -> {
@@ -178,6 +235,10 @@ final class PendingTable {
 
   /** Checks the keys of the rows added so far, and makes them visible to later statements. */
   CompletableFuture<?> checkKeys(QueryContext context, StatementRun run) {
+    sendAheadIfLarge();
+    if (slot.isPresent()) {
+      return CompletableFuture.completedFuture(unchecked);
+    }
     RowLog fresh = new RowLog(table, budget);
     fresh.takeFrom(unchecked);
     CompletableFuture<?> checked = CompletableFuture.completedFuture(fresh);
@@ -188,7 +249,7 @@ final class PendingTable {
   }
 
   boolean isEmpty() {
-    return !hasRows() && deferred.isEmpty() && mode != TableWrites.Mode.TRUNCATING;
+    return slot.isEmpty() && !hasRows() && deferred.isEmpty() && mode != TableWrites.Mode.TRUNCATING;
   }
 
   private boolean hasRows() {
@@ -196,12 +257,15 @@ final class PendingTable {
   }
 
   void writeTo(WireWriter out, RelationId target) {
+    writes(table.renumbered(_ -> target)).writeTo(out);
+  }
+
+  private TableWrites writes(Relation.Table target) {
     RowLog added = new RowLog(table, new WriteBudget());
     QueryContext noValues = new Bindings(new Vector[0], 0, 0).contextOn(new OneShard(own));
     LocalQuery.run(table, Candidates.all(table), noValues, own, added::add);
     added.addAll(unchecked);
-    new TableWrites(mode, deferred, new TableChange(table.renumbered(_ -> target), removed, added))
-        .writeTo(out);
+    return new TableWrites(mode, deferred, new TableChange(target, removed, added));
   }
 
   private long record(TableChange ofOwn, TableChange ofEpoch) {

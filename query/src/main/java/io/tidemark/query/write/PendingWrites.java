@@ -1,5 +1,6 @@
 package io.tidemark.query.write;
 
+import java.util.Map;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -28,10 +29,12 @@ import java.util.function.Supplier;
 /** A transaction's changes, table by table. */
 public final class PendingWrites implements Transaction {
   private final WriteBudget budget;
+  private final Upload upload;
   private final SortedMap<RelationId, PendingTable> tables = new TreeMap<>();
 
-  public PendingWrites(LongConsumer memory) {
-    budget = new WriteBudget(memory);
+  public PendingWrites(LongConsumer memory, Upload upload) {
+    this.upload = upload;
+    budget = new WriteBudget(bytes -> memory.accept(bytes + upload.unsentBytes()));
   }
 
   /** Works as {@link Transaction#autocommit} does. */
@@ -40,22 +43,24 @@ public final class PendingWrites implements Transaction {
       Catalog catalog,
       QueryContext context,
       Executor executor,
-      LongConsumer memory) {
+      LongConsumer memory,
+      Upload upload) {
     return StatementRun.start(
         executor,
         run -> {
-          PendingWrites writes = new PendingWrites(memory);
+          PendingWrites writes = new PendingWrites(memory, upload);
           if (write instanceof Statement.Insert insert) {
             writes.begin(insert.table(), catalog, TableWrites.Mode.ONE_STATEMENT);
             return writes
                 .insertQuery(insert, catalog, context, run)
+                .thenCompose(_ -> writes.prepare())
                 .thenApply(_ -> writes.request());
           }
           if (write instanceof Statement.Truncate truncate) {
             writes.truncate(truncate, catalog);
             return CompletableFuture.completedFuture(writes.request());
           }
-          return CompletableFuture.completedFuture(ShardWrites.statementRequest(write, context));
+          return CompletableFuture.completedFuture(EditRequests.direct(write, context));
         });
   }
 
@@ -102,7 +107,11 @@ public final class PendingWrites implements Transaction {
 
   /** Forgets a table's earlier writes. */
   private void begin(RelationId id, Catalog catalog, TableWrites.Mode mode) {
-    tables.put(id, new PendingTable(TableChange.tableIn(catalog, id), budget, mode));
+    PendingTable earlier =
+        tables.put(id, new PendingTable(TableChange.tableIn(catalog, id), budget, upload, mode));
+    if (earlier != null) {
+      earlier.budget().giveBackAll();
+    }
   }
 
   @Override
@@ -123,7 +132,31 @@ public final class PendingWrites implements Transaction {
   }
 
   @Override
+  public CompletableFuture<?> room() {
+    return upload.room();
+  }
+
+  @Override
+  public CompletableFuture<?> prepare() {
+    // The budget also counts 16 bytes for each row.
+    if (!upload.isEmpty() || (upload.isPossible() && budget.usedBytes() > 2 * Upload.PIECE_BYTES)) {
+      tables.values().forEach(PendingTable::sendAhead);
+    }
+    return upload.finish();
+  }
+
+  @Override
+  public void close() {
+    upload.abandon();
+  }
+
+  @Override
   public byte[] request() {
+    if (!upload.isEmpty()) {
+      Map<Integer, RelationId> bySlot = new TreeMap<>();
+      tables.forEach((id, table) -> bySlot.put(table.slot().orElseThrow(), id));
+      return upload.commit(bySlot);
+    }
     WireWriter out = RequestKind.CHANGE_ROWS.begin();
     tables.forEach((id, table) -> table.writeTo(out, id));
     return out.toBytes();
@@ -143,11 +176,11 @@ public final class PendingWrites implements Transaction {
     PendingTable table = pending(target);
     PreparedQuery query = new PlannedQuery(insert.rows(), catalog, QueryMemory.OF_PROCESS);
     if (insert.onConflict() != null) {
-      Proposals proposals = new Proposals(insert.onConflict(), budget);
+      Proposals proposals = new Proposals(insert.onConflict(), table.budget());
       return run.drain(query, context, rows -> proposals.add(target, rows))
           .thenCompose(_ ->
               table.tryToDefer(proposals)
-                  ? CompletableFuture.completedFuture(proposals.rows().rowCount())
+                  ? deferred(table, proposals.rows().rowCount())
                   : atEpoch(
                       table,
                       context,
@@ -161,12 +194,18 @@ public final class PendingWrites implements Transaction {
             rows -> {
               table.insert(rows);
               count.addAndGet(rows.size());
-            })
+            },
+            upload::room)
         .thenApply(_ -> count.get());
+  }
+
+  private CompletableFuture<Long> deferred(PendingTable table, long rowCount) {
+    table.sendAheadIfLarge();
+    return upload.room().thenApply(_ -> rowCount);
   }
 
   private PendingTable pending(Relation.Table table) {
     return tables.computeIfAbsent(
-        table.id(), _ -> new PendingTable(table, budget, TableWrites.Mode.PLAIN));
+        table.id(), _ -> new PendingTable(table, budget, upload, TableWrites.Mode.PLAIN));
   }
 }

@@ -27,6 +27,29 @@ final class RowLog {
     this.budget = budget;
   }
 
+  private RowLog(RowCodec codec) {
+    this.codec = codec;
+    this.budget = new WriteBudget();
+  }
+
+  /** Returns the rows in order, as logs of about the size of a piece. */
+  List<RowLog> inPieces() {
+    List<RowLog> pieces = new ArrayList<>();
+    long bytes = 0;
+    for (byte[] batch : batches) {
+      if (pieces.isEmpty()
+          || pieces.getLast().rowCount >= Upload.PIECE_ROWS
+          || bytes + batch.length > Upload.PIECE_BYTES) {
+        pieces.add(new RowLog(codec));
+        bytes = 0;
+      }
+      pieces.getLast().batches.add(batch);
+      pieces.getLast().rowCount += RowCodec.rowCountOf(batch);
+      bytes += batch.length;
+    }
+    return pieces;
+  }
+
   /** Adds rows that have no weights. */
   void add(Batch rows) {
     if (rows.size() > 0) {

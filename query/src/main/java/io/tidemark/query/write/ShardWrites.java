@@ -1,5 +1,12 @@
 package io.tidemark.query.write;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.function.Consumer;
+import io.tidemark.types.HeapGuard;
+import io.tidemark.query.WriteTarget;
+import io.tidemark.query.WriteResult;
 import io.tidemark.dataflow.layout.RowWriter;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Catalog;
@@ -34,138 +41,201 @@ import java.util.function.LongConsumer;
 
 /** Runs requests that write. All that can fail is checked before anything is changed. */
 public final class ShardWrites {
-  /** In place of a row count: the statement has too many rows to look at inside an epoch. */
-  public static final long NEEDS_SCAN = -1;
+  /** A statement that makes more of the rows that it finds runs outside the epoch. */
+  private static final int MAX_EDITED_BYTES = 4 << 20;
 
-  private ShardWrites() {}
+  private final WriteTarget target;
+  private final WriteAdmission admission;
+  private final StagingArea area;
+  private final StagedWrites staged;
+
+  /** Ends a request, which has changed nothing so far. */
+  private static final class Locked extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Locked() {
+      super(null, null, false, false);
+    }
+  }
+
+  private ShardWrites(WriteTarget target, WriteAdmission admission) {
+    this.target = target;
+    this.admission = admission;
+    area = new StagingArea(target.shard());
+    staged = new StagedWrites(target, admission, area);
+  }
 
   /** Works as {@link ShardRequests#write} does. */
-  public static byte[] write(
-      byte[] request,
-      Catalog catalog,
-      ShardWriter shard,
-      WriteAdmission admission,
-      BiConsumer<RelationId, Batch> listener) {
+  public static WriteResult write(
+      byte[] request, @Nullable RelationId build, WriteTarget target, WriteAdmission admission) {
+    ShardWrites writes = new ShardWrites(target, admission);
+    try {
+      WriteResult result = writes.run(request, build);
+      writes.area.save();
+      return result;
+    } catch (Locked _) {
+      return WriteResult.LOCKED;
+    } catch (SqlException e) {
+      // A staged write that has failed may have left pieces to delete.
+      writes.area.save();
+      throw e;
+    }
+  }
+
+  /** Works as {@link ShardRequests#resumeWrites} does. */
+  public static void resume(WriteTarget target, WriteAdmission admission) {
+    ShardWrites writes = new ShardWrites(target, admission);
+    writes.staged.resume();
+    writes.area.save();
+  }
+
+  private WriteResult run(byte[] request, @Nullable RelationId build) {
+    WireReader in = new WireReader(request);
+    ShardReader shard = target.shard();
+    return switch (RequestKind.read(in)) {
+      case CHANGE_ROWS ->
+          apply(
+              () -> readTables(request).stream().map(this::resolve).toList(),
+              () -> staged.applyUnchecked(readTables(request), build),
+              build);
+      case RUN_STATEMENT ->
+          apply(() -> List.of(runStatement(in)), () -> WriteResult.NEEDS_SCAN, build);
+      case APPLY_SCANNED ->
+          apply(
+              () -> List.of(readScanned(in, this::unlocked, shard)),
+              () -> WriteResult.NEEDS_SCAN,
+              build);
+      case STAGE -> staged.stage(in, request.length);
+      case COMMIT_STAGED -> staged.commit(in, build);
+      case AWAIT_STAGED -> staged.await(in);
+      case DISCARD_STAGED -> staged.discard(in);
+      default -> throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a read was sent as a write");
+    };
+  }
+
+  private WriteResult apply(
+      Supplier<List<Resolved>> resolver,
+      Supplier<WriteResult> ifTooLong,
+      @Nullable RelationId build) {
     List<Resolved> resolved;
     try {
-      resolved = changesOf(new WireReader(request), catalog, shard, admission);
+      resolved = resolver.get();
     } catch (MeteredReader.TooLong _) {
-      return new WireWriter().writeLong(NEEDS_SCAN).toBytes();
+      return ifTooLong.get();
+    } catch (HeapGuard.Exhausted e) {
+      throw forClient(e);
     }
     List<TableChange> changes = resolved.stream().map(Resolved::change).toList();
-    admission.admit(demandOf(changes));
-    for (TableChange change : changes) {
-      new Constraints(change.table())
-          .checkUnique(change.removed().batches(), change.added().batches(), shard);
+    WriteAdmission.Demand demand = demandOf(changes);
+    if (!admission.admits(demand)) {
+      return WriteResult.BUSY;
     }
+    changes.forEach(change -> change.checkUnique(target.shard()));
+    if (!admission.fitsAtOnce(demand)) {
+      return staged.applyChecked(resolved, build);
+    }
+    changes.forEach(change -> apply(change.table(), change::forEachBatch, target));
+    var _ = admission.spend(demand.rows(), demand.bytes());
+    if (build != null) {
+      target.listener().completed(build);
+    }
+    return WriteResult.done(resolved.stream().mapToLong(Resolved::rowCount).sum());
+  }
+
+  private WriteAdmission.Demand demandOf(List<TableChange> changes) {
+    long added = changes.stream().mapToLong(change -> change.added().byteCount()).sum();
+    long removed = changes.stream().mapToLong(change -> change.removed().byteCount()).sum();
+    return new WriteAdmission.Demand(
+        changes.stream().mapToLong(TableChange::changedRows).sum(),
+        added + removed,
+        changes.stream()
+            .mapToLong(change ->
+                target
+                    .listener()
+                    .costOf(change.table().id())
+                    .of(change.changedRows(), change.byteCount()))
+            .sum(),
+        // An UPDATE that makes a number a byte longer does not count.
+        added > 2 * removed
+            || changes.stream()
+                .anyMatch(change -> change.added().rowCount() > change.removed().rowCount()));
+  }
+
+  /** Stores batches of changes that have been checked, and tells the table's views. */
+  static void apply(Relation.Table table, Consumer<Consumer<Batch>> batches, WriteTarget target) {
+    RowWriter writer = StoredLayout.of(table).newWriter();
     try {
-      changes.forEach(change -> apply(change, shard, listener));
+      batches.accept(rows -> {
+        writer.write(rows, target.shard());
+        target.listener().changed(table.id(), rows);
+      });
     } catch (SqlException e) {
       // The caller would report "no effect" and commit the rest. This rolls the epoch back instead.
       throw new InvariantViolation("a write failed after it had changed rows: " + e.toText());
     }
-    return new WireWriter()
-        .writeLong(resolved.stream().mapToLong(Resolved::rowCount).sum())
-        .toBytes();
   }
 
-  private static List<Resolved> changesOf(
-      WireReader in, Catalog catalog, ShardReader shard, WriteAdmission admission) {
-    return switch (RequestKind.read(in)) {
-      case CHANGE_ROWS -> readChanges(in, catalog, shard);
-      case RUN_STATEMENT ->
-          List.of(new Resolved(runStatement(in, catalog, new MeteredReader(shard, admission))));
-      case APPLY_SCANNED ->
-          List.of(
-              new Resolved(
-                  readEdit(in, catalog, shard)
-                      .bringUpToDate(TableChange.readFrom(in, catalog), shard)));
-      case GET_KEYS, SCAN_PREFIXES, SCAN_PAGE, SWEEP, READ_RANGE, READ_CHANGED, BACKUP_PAGE ->
-          throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a read was sent as a write");
+  /** Returns the error for a failure that came before any row was changed. */
+  static SqlException forClient(RuntimeException failure) {
+    return switch (failure) {
+      case SqlException error -> error;
+      case HeapGuard.Exhausted _ ->
+          new SqlException(
+              SqlState.INSUFFICIENT_RESOURCES, "the write had no effect: " + failure.getMessage());
+      default ->
+          new SqlException(SqlState.PROTOCOL_VIOLATION, "the write's rows cannot be read: " + failure);
     };
   }
 
-  private static WriteAdmission.Demand demandOf(List<TableChange> changes) {
-    long added = changes.stream().mapToLong(change -> change.added().byteCount()).sum();
-    long removed = changes.stream().mapToLong(change -> change.removed().byteCount()).sum();
-    return new WriteAdmission.Demand(
-        changes.stream()
-            .mapToLong(change -> change.added().rowCount() + change.removed().rowCount())
-            .sum(),
-        added + removed,
-        // An UPDATE that makes a number a byte longer does not count.
-        added > 2 * removed
-            || changes.stream()
-                .anyMatch(change -> change.added().rowCount() > change.removed().rowCount()),
-        listener ->
-            changes.forEach(
-                change -> change.forEachBatch(rows -> listener.accept(change.table().id(), rows))));
+  private Relation.Table unlocked(RelationId id) {
+    if (area.isLocked(id)) {
+      throw new Locked();
+    }
+    return TableChange.tableIn(target.catalog(), id);
   }
 
-  private static void apply(
-      TableChange change, ShardWriter shard, BiConsumer<RelationId, Batch> listener) {
-    RowWriter writer = StoredLayout.of(change.table()).newWriter();
-    change.forEachBatch(rows -> {
-      writer.write(rows, shard);
-      listener.accept(change.table().id(), rows);
-    });
+  private List<TableWrites> readTables(byte[] request) {
+    WireReader in = new WireReader(request);
+    var _ = RequestKind.read(in);
+    List<TableWrites> tables = new ArrayList<>();
+    while (in.hasMore()) {
+      tables.add(TableWrites.readFrom(in, this::unlocked));
+    }
+    return tables;
   }
 
-  /** Returns the request that runs an UPDATE or DELETE on the latest state. */
-  static byte[] statementRequest(Statement.Write write, QueryContext context) {
-    return beginWith(RequestKind.RUN_STATEMENT, write, context).toBytes();
+  private Resolved resolve(TableWrites writes) {
+    return writes.resolve(
+        writes.mode() == TableWrites.Mode.TRUNCATING
+            ? new MeteredReader(target.shard(), admission)
+            : target.shard());
   }
 
-  /** Works as {@link Transaction#scan} does. */
-  public static CompletableFuture<byte[]> scannedRequest(
-      Statement.Write write,
-      Catalog catalog,
-      QueryContext context,
-      Executor executor,
-      LongConsumer memory) {
-    return StatementRun.start(
-        executor,
-        run -> {
-          Relation.Table table = TableChange.tableIn(catalog, write.table());
-          RowEdit edit = new RowEdit(write, table, context);
-          TableChange change = new TableChange(table, new WriteBudget(memory));
-          PreparedQuery matching =
-              new PlannedQuery(edit.matching(), catalog, QueryMemory.OF_PROCESS);
-          return run.drain(matching, context, rows -> edit.apply(rows, change))
-              .thenApply(_ -> {
-                WireWriter out = beginWith(RequestKind.APPLY_SCANNED, write, context);
-                change.writeTo(out);
-                return out.toBytes();
-              });
+  private Resolved runStatement(WireReader in) {
+    ShardReader shard = new MeteredReader(target.shard(), admission);
+    RowEdit edit = readEdit(in, this::unlocked, shard);
+    WriteBudget budget =
+        new WriteBudget(bytes -> {
+          if (bytes > MAX_EDITED_BYTES) {
+            throw new MeteredReader.TooLong();
+          }
         });
-  }
-
-  private static WireWriter beginWith(
-      RequestKind kind, Statement.Write write, QueryContext context) {
-    return kind.begin()
-        .writeBytes(Codec.encode(write))
-        .writeBytes(Bindings.encode(RowEdit.parametersOf(write), context));
-  }
-
-  private static TableChange runStatement(WireReader in, Catalog catalog, ShardReader shard) {
-    RowEdit edit = readEdit(in, catalog, shard);
-    TableChange change = new TableChange(edit.table(), new WriteBudget());
+    TableChange change = new TableChange(edit.table(), budget);
     edit.applyTo(shard, change);
-    return change;
+    return new Resolved(change);
   }
 
-  private static RowEdit readEdit(WireReader in, Catalog catalog, ShardReader shard) {
+  /** Reads the rows that a long statement has found, and brings them up to date. */
+  static Resolved readScanned(
+      WireReader in, Function<RelationId, Relation.Table> tables, ShardReader shard) {
+    return new Resolved(
+        readEdit(in, tables, shard).bringUpToDate(TableChange.readFrom(in, tables), shard));
+  }
+
+  private static RowEdit readEdit(
+      WireReader in, Function<RelationId, Relation.Table> tables, ShardReader shard) {
     Statement.Write write = Codec.decode(in.readBytes(), Statement.Write.class);
     Bindings bindings = Bindings.decode(RowEdit.parametersOf(write), in.readBytes());
-    Relation.Table table = TableChange.tableIn(catalog, write.table());
-    return new RowEdit(write, table, bindings.contextOn(new OneShard(shard)));
-  }
-
-  private static List<Resolved> readChanges(WireReader in, Catalog catalog, ShardReader shard) {
-    List<Resolved> changes = new ArrayList<>();
-    while (in.hasMore()) {
-      changes.add(TableWrites.readFrom(in, catalog).resolve(shard));
-    }
-    return changes;
+    return new RowEdit(write, tables.apply(write.table()), bindings.contextOn(new OneShard(shard)));
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.query.write;
 
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
@@ -18,6 +20,8 @@ import java.util.function.Function;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every outcome is passed on to another future.
 final class StatementRun {
+  private static final CompletableFuture<?> AT_ONCE = CompletableFuture.completedFuture(true);
+
   private final Executor executor;
   private final CompletableFuture<?> result;
 
@@ -46,20 +50,34 @@ final class StatementRun {
 
   /** Gives all of a query's rows to the sink. */
   CompletableFuture<?> drain(PreparedQuery query, QueryContext context, Consumer<Batch> sink) {
+    return drain(query, context, sink, () -> AT_ONCE);
+  }
+
+  /** Gives the rows to a sink that says when it has room for more. */
+  CompletableFuture<?> drain(
+      PreparedQuery query,
+      QueryContext context,
+      Consumer<Batch> sink,
+      Supplier<CompletableFuture<?>> room) {
     Cursor cursor = query.open(context);
     CompletableFuture<Step> drained = new CompletableFuture<>();
-    pump(cursor, sink, drained);
+    pump(cursor, sink, room, drained);
     return drained.whenComplete((_, _) -> cursor.close());
   }
 
-  private void pump(Cursor cursor, Consumer<Batch> sink, CompletableFuture<Step> drained) {
+  private void pump(Cursor cursor, Consumer<Batch> sink, Supplier<CompletableFuture<?>> room, CompletableFuture<Step> drained) {
     Step step;
     try {
       do {
         if (result.isDone()) {
           throw new SqlException(SqlState.QUERY_CANCELED, "the statement was cancelled");
         }
-        step = cursor.next();
+        CompletableFuture<?> ready = room.get();
+        if (ready.isCompletedExceptionally()) {
+          drained.completeExceptionally(ready.exceptionNow());
+          return;
+        }
+        step = ready.state() == Future.State.SUCCESS ? cursor.next() : new Step.Wait(ready);
         if (step instanceof Step.Rows(Batch rows)) {
           sink.accept(rows);
         }
@@ -69,7 +87,7 @@ final class StatementRun {
       return;
     }
     if (step instanceof Step.Wait(CompletableFuture<?> ready)) {
-      ready.whenCompleteAsync((_, _) -> pump(cursor, sink, drained), executor);
+      ready.whenCompleteAsync((_, _) -> pump(cursor, sink, room, drained), executor);
     } else {
       drained.complete(step);
     }

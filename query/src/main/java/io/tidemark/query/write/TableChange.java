@@ -1,5 +1,7 @@
 package io.tidemark.query.write;
 
+import io.tidemark.storage.ShardReader;
+import java.util.function.Function;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.query.wire.WireReader;
@@ -21,13 +23,17 @@ record TableChange(Relation.Table table, RowLog removed, RowLog added) {
     if (catalog.find(id).orElse(null) instanceof Relation.Table table) {
       return table;
     }
-    throw new SqlException(
+    throw dropped();
+  }
+
+  static SqlException dropped() {
+    return new SqlException(
         SqlState.UNDEFINED_TABLE, "a table was dropped while it was being written");
   }
 
-  static TableChange readFrom(WireReader in, Catalog catalog) {
+  static TableChange readFrom(WireReader in, Function<RelationId, Relation.Table> tables) {
     TableChange change =
-        new TableChange(tableIn(catalog, new RelationId(in.readInt())), new WriteBudget());
+        new TableChange(tables.apply(new RelationId(in.readInt())), new WriteBudget());
     change.removed.readFrom(in);
     change.added.readFrom(in);
     return change;
@@ -42,6 +48,24 @@ record TableChange(Relation.Table table, RowLog removed, RowLog added) {
   /** Returns how many rows one statement that made this change reports. */
   long rowCount() {
     return Math.max(removed.rowCount(), added.rowCount());
+  }
+
+  long changedRows() {
+    return removed.rowCount() + added.rowCount();
+  }
+
+  long byteCount() {
+    return removed.byteCount() + added.byteCount();
+  }
+
+  /** Returns whether it is more than so many pieces of an upload. */
+  boolean exceeds(int pieces) {
+    return changedRows() > pieces * (long) Upload.PIECE_ROWS
+        || byteCount() > pieces * (long) Upload.PIECE_BYTES;
+  }
+
+  void checkUnique(ShardReader stored) {
+    new Constraints(table).checkUnique(removed.batches(), added.batches(), stored);
   }
 
   /** Gives each batch of weighted changes to the consumer, the retractions first. */

@@ -1,5 +1,9 @@
 package io.tidemark.query.write;
 
+import io.tidemark.query.wire.RequestKind;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.plan.Catalog;
@@ -39,17 +43,50 @@ record TableWrites(Mode mode, List<Proposals> proposals, TableChange change) {
     }
   }
 
-  static TableWrites readFrom(WireReader in, Catalog catalog) {
+  static TableWrites readFrom(WireReader in, Function<RelationId, Relation.Table> tables) {
     Mode mode = Mode.valueOf(new String(in.readBytes(), UTF_8));
     List<Proposals> proposals =
         Stream.generate(() -> Proposals.readFrom(in)).limit(in.readInt()).toList();
-    return new TableWrites(mode, proposals, TableChange.readFrom(in, catalog));
+    return new TableWrites(mode, proposals, TableChange.readFrom(in, tables));
   }
 
   void writeTo(WireWriter out) {
     out.writeBytes(mode.name().getBytes(UTF_8)).writeLong(proposals.size());
     proposals.forEach(each -> each.writeTo(out));
     change.writeTo(out);
+  }
+
+  /** Returns requests of bounded size that have the same effect, one after the other. */
+  List<byte[]> pieces() {
+    Relation.Table table = change.table();
+    TableChange none = new TableChange(table, new WriteBudget());
+    List<TableWrites> pieces = new ArrayList<>();
+    if (mode == Mode.TRUNCATING) {
+      pieces.add(new TableWrites(mode, List.of(), none));
+    }
+    Mode rest = mode == Mode.TRUNCATING ? Mode.PLAIN : mode;
+    for (Proposals each : proposals) {
+      if (mode == Mode.ONE_STATEMENT && each.action().updates()) {
+        // The shard would notice a key that comes twice only within one piece.
+        each.requireDistinctKeys(table);
+      }
+      for (RowLog part : each.rows().inPieces()) {
+        pieces.add(new TableWrites(rest, List.of(new Proposals(each.action(), part)), none));
+      }
+    }
+    for (RowLog part : change.removed().inPieces()) {
+      pieces.add(new TableWrites(rest, List.of(), new TableChange(table, part, none.added())));
+    }
+    for (RowLog part : change.added().inPieces()) {
+      pieces.add(new TableWrites(rest, List.of(), new TableChange(table, none.removed(), part)));
+    }
+    return pieces.stream().map(TableWrites::request).toList();
+  }
+
+  private byte[] request() {
+    WireWriter out = RequestKind.CHANGE_ROWS.begin();
+    writeTo(out);
+    return out.toBytes();
   }
 
   /** Returns what they mean for the rows that are stored now, or throws if they conflict. */

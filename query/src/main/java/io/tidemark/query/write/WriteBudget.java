@@ -5,7 +5,10 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.function.LongConsumer;
 
-/** Keeps one transaction within {@link Transaction#MAX_REQUEST_BYTES}, and within the heap. */
+/**
+ * Keeps the rows that one transaction has in memory within {@link Transaction#MAX_REQUEST_BYTES},
+ * and within the heap.
+ */
 final class WriteBudget {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
@@ -21,6 +24,10 @@ final class WriteBudget {
   private static final long MAX_INDEXED_ROWS = HEAP_BYTES / 5 / BYTES_PER_INDEXED_ROW;
 
   private final LongConsumer memory;
+
+  /** The budget that this one is a part of, or else itself. */
+  private final WriteBudget whole;
+
   private long usedBytes;
   private long indexedRows;
 
@@ -31,12 +38,19 @@ final class WriteBudget {
 
   WriteBudget(LongConsumer memory) {
     this.memory = memory;
+    whole = this;
+  }
+
+  /** Makes one table's part of a transaction's budget. */
+  WriteBudget(WriteBudget whole) {
+    memory = whole.memory;
+    this.whole = whole;
   }
 
   void take(int rows, int bytes) {
-    usedBytes += (long) rows * EXTRA_BYTES_PER_ROW + bytes;
-    if (usedBytes > MAX_BYTES) {
-      throw tooLarge((MAX_BYTES >> 20) + " MB of rows");
+    add((long) rows * EXTRA_BYTES_PER_ROW + bytes, 0);
+    if (whole.usedBytes > MAX_BYTES) {
+      throw tooLargeForMemory((MAX_BYTES >> 20) + " MB of rows");
     }
     report();
   }
@@ -44,30 +58,54 @@ final class WriteBudget {
   /** Fails if a statement holds more than twice what it could change, as old and new rows. */
   void hold(long bytes) {
     if (bytes > 2 * MAX_BYTES) {
-      throw tooLarge((MAX_BYTES >> 20) + " MB of rows");
+      throw tooLargeForMemory((MAX_BYTES >> 20) + " MB of rows");
     }
   }
 
   void giveBack(int rows, int bytes) {
-    usedBytes -= (long) rows * EXTRA_BYTES_PER_ROW + bytes;
+    add(-((long) rows * EXTRA_BYTES_PER_ROW + bytes), 0);
+  }
+
+  void giveBackAll() {
+    add(-usedBytes, -indexedRows);
   }
 
   /** Counts rows that are kept for the transaction's later statements, or are no longer. */
   void index(int moreRows) {
-    indexedRows += moreRows;
-    if (indexedRows > MAX_INDEXED_ROWS) {
-      throw tooLarge(MAX_INDEXED_ROWS + " rows with this node's memory");
+    add(0, moreRows);
+    if (whole.indexedRows > MAX_INDEXED_ROWS) {
+      throw tooLargeForMemory(MAX_INDEXED_ROWS + " rows");
     }
     report();
   }
 
-  private void report() {
-    memory.accept(usedBytes + indexedRows * BYTES_PER_INDEXED_ROW);
+  long usedBytes() {
+    return usedBytes;
   }
 
-  private static SqlException tooLarge(String limit) {
+  /** Returns whether the transaction is close to a limit, once so many more rows are indexed. */
+  boolean isNearlyFull(long moreIndexedRows) {
+    return whole.usedBytes > MAX_BYTES / 2
+        || whole.indexedRows + moreIndexedRows > MAX_INDEXED_ROWS * 3 / 4;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void add(long bytes, long rows) {
+    usedBytes += bytes;
+    indexedRows += rows;
+    if (whole != this) {
+      whole.add(bytes, rows);
+    }
+  }
+
+  private void report() {
+    memory.accept(whole.usedBytes + whole.indexedRows * BYTES_PER_INDEXED_ROW);
+  }
+
+  private static SqlException tooLargeForMemory(String limit) {
     return new SqlException(
         SqlState.PROGRAM_LIMIT_EXCEEDED,
-        "a transaction can change at most %s; split it into smaller ones".formatted(limit));
+        "a transaction can keep at most %s in this node's memory; split it into smaller ones"
+            .formatted(limit));
   }
 }

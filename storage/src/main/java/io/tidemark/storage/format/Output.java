@@ -11,7 +11,10 @@ import java.util.Arrays;
 public final class Output {
   private static final int INITIAL_BYTES = 64;
   private static final int KEPT_BYTES = 16 << 10;
-  private static final int MAX_IDLE_BYTES = 4 << 20;
+
+  /** Each lane and each shard keeps a buffer or two of up to this size. */
+  private static final int MAX_IDLE_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 512, 256 << 10, 4 << 20);
 
   byte[] data = new byte[INITIAL_BYTES];
   int size;

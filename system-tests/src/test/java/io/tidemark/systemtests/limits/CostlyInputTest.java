@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Throws large values, skew, ties and mass expiry at views on small nodes. */
 @Timeout(900)
-class CostlyInputTest {
+class CostlyInputTest extends SmallClusterTest {
   private static final long FIRST_SEED = Long.getLong("firstSeed", 1);
   private static final int SEEDS = Integer.getInteger("seeds", 3);
 
@@ -51,19 +51,6 @@ class CostlyInputTest {
           "SELECT a.id, b.note FROM t a JOIN t b ON a.k = b.id",
           "SELECT id FROM t WHERE n > (SELECT avg(n) FROM t)",
           "SELECT k + hop AS w, count(*) FROM t CROSS JOIN generate_series(0, 287) AS hop GROUP BY 1");
-
-  @TempDir static Path dir;
-  private static Bystander small;
-
-  @BeforeAll
-  static void start() throws SQLException {
-    small = new Bystander(dir.resolve("cluster"));
-  }
-
-  @AfterAll
-  static void stop() throws SQLException {
-    small.close();
-  }
 
   static LongStream seeds() {
     return LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS);
@@ -100,7 +87,6 @@ class CostlyInputTest {
       assertEmptyOrStopped(view, steps);
     }
     small.run("DROP TABLE t CASCADE");
-    small.assertUnharmed("seed " + seed);
   }
 
   @Test
@@ -145,7 +131,6 @@ class CostlyInputTest {
           .isEqualTo("5");
       small.assertFails("SELECT * FROM hits", "54000", "take too long to match");
       small.run("DROP SOURCE reviews CASCADE");
-      small.assertUnharmed("costly events");
     }
   }
 

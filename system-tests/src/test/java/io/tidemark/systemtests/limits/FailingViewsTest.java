@@ -14,30 +14,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A view that fails takes nothing with it but the views over it. */
 @Timeout(120)
-class FailingViewsTest {
+class FailingViewsTest extends SmallClusterTest {
   private static final String FIVE_WAY_JOIN =
       """
       SELECT count(*) AS n FROM %1$s a JOIN %1$s b USING (k) JOIN %1$s c USING (k)
       JOIN %1$s d USING (k) JOIN %1$s e USING (k)\
       """;
-
-  @TempDir static Path dir;
-  private static Bystander small;
-
-  @BeforeAll
-  static void start() throws SQLException {
-    small = new Bystander(dir);
-  }
-
-  @AfterAll
-  static void stop() throws SQLException {
-    small.close();
-  }
-
-  @AfterEach
-  void nothingElseIsHarmed(TestInfo test) throws InterruptedException {
-    small.assertUnharmed(test.getDisplayName());
-  }
 
   @Test
   void aViewThatKeepsFailingIsSuspendedUntilItIsResumed() throws SQLException {

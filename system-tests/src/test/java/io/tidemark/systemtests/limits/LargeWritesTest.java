@@ -1,5 +1,12 @@
 package io.tidemark.systemtests.limits;
 
+import org.junit.jupiter.api.function.Executable;
+import org.postgresql.copy.PGCopyOutputStream;
+import java.util.HashSet;
+import java.util.Set;
+import java.nio.charset.StandardCharsets;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,51 +29,51 @@ import org.postgresql.PGConnection;
 
 /** No write holds an epoch for long, or takes more memory than a small node has. */
 @Timeout(180)
-class LargeWritesTest {
-  @TempDir static Path dir;
-  private static Bystander small;
-
-  @BeforeAll
-  static void start() throws SQLException {
-    small = new Bystander(dir);
-  }
-
-  @AfterAll
-  static void stop() throws SQLException {
-    small.close();
-  }
-
-  @AfterEach
-  void nothingElseIsHarmed(TestInfo test) throws InterruptedException {
-    small.assertUnharmed(test.getDisplayName());
-  }
-
+class LargeWritesTest extends SmallClusterTest {
   @Test
-  void aCopyIsChargedForItsTablesIndexes() throws Exception {
+  void aLargeCopyIntoIndexesShowsAllAtOnce() throws Throwable {
     small.run("CREATE TABLE items (id bigint PRIMARY KEY, a int, b int, c int, d int, e text)");
     for (String column : List.of("a", "b", "c", "d", "e")) {
       small.run("CREATE INDEX ON items (%s)".formatted(column));
     }
-    assertThatThrownBy(() -> copyItems(0, 600_000))
-        .hasMessageContaining("their indexes and views; split it");
-    assertThat(small.run("SELECT count(*) FROM items")).isEqualTo("0");
+    small.run("CREATE MATERIALIZED VIEW counted AS SELECT count(*) AS n FROM items");
+    int rows = Integer.getInteger("indexedRows", 150_000);
+    assertThat(seenDuring("SELECT n FROM counted", () -> copyItems(0, rows)))
+        .isSubsetOf("0", Integer.toString(rows));
+    assertThat(small.run("SELECT count(*) FROM items WHERE a = 7")).isEqualTo("" + rows / 1000);
+    small.run("DROP TABLE items CASCADE");
+  }
 
-    for (int part = 0; part < 3; part++) {
-      copyItems(part * 50_000, 50_000);
+  @Test
+  void aTableIsReplacedByMoreRowsThanTheGatewayCanHold() throws Throwable {
+    int rows = Integer.getInteger("rows", 1_000_000);
+    small.sql.setAutoCommit(false);
+    try {
+      small.run("CREATE TABLE items (id bigint PRIMARY KEY, a int, b int, c int, d int, e text)");
+      copyItems(-100_000, 100_000);
+      small.sql.commit();
+      Set<String> seen =
+          seenDuring(
+              "SELECT e FROM items WHERE id IN (-1, 0, %d) ORDER BY id DESC".formatted(rows - 1),
+              () -> {
+                small.run("TRUNCATE items");
+                copyItems(0, rows);
+                small.sql.commit();
+              });
+      assertThat(seen).isSubsetOf("item %x".formatted(-31L), "item %x".formatted(31L * (rows - 1)));
+    } finally {
+      small.sql.setAutoCommit(true);
     }
-    assertThat(small.run("SELECT count(*) FROM items WHERE a = 7")).isEqualTo("150");
+    assertThat(small.run("SELECT count(*) || ' ' || min(id) FROM items")).isEqualTo(rows + " 0");
     small.run("DROP TABLE items");
   }
 
   @Test
-  void aSmallInsertIsChargedForWhatItsViewsMakeOfIt() throws Exception {
+  void aSmallInsertIsPacedByWhatItsViewsMakeOfIt() throws Exception {
     small.run("CREATE TABLE ratings (id int, stars int)");
     small.run("CREATE MATERIALIZED VIEW bars AS SELECT id, repeat('*', stars) AS bar FROM ratings");
-    small.assertFails(
-        "INSERT INTO ratings SELECT n, 8000 FROM generate_series(1, 100000) n",
-        "54000",
-        "split it");
-
+    small.run("INSERT INTO ratings SELECT n, 8000 FROM generate_series(1, 8000) n");
+    assertThat(small.run("SELECT sum(length(bar)) FROM bars")).isEqualTo("64000000");
     small.run(
         "INSERT INTO ratings SELECT n, CASE n WHEN 1 THEN 3 ELSE 15000000 END FROM generate_series(1, 6) n");
     small.assertFails("SELECT count(bar) FROM bars", "54000", "requested length too large");
@@ -134,16 +141,38 @@ class LargeWritesTest {
     assertThat(small.run("SELECT sum(n) FROM bag")).isEqualTo("2800");
   }
 
-  private static void copyItems(int first, int count) throws SQLException, IOException {
-    StringBuilder rows = new StringBuilder();
-    for (int id = first; id < first + count; id++) {
-      rows.append(
-          "%d\t%d\t%d\t%d\t%d\titem %x\n".formatted(id, id % 1000, id % 77, id / 3, -id, id * 31L));
+  /** Returns all that a query answers, through another gateway, while a write runs. */
+  private static Set<String> seenDuring(String query, Executable write) throws Throwable {
+    AtomicBoolean done = new AtomicBoolean();
+    FutureTask<Set<String>> reader =
+        new FutureTask<>(() -> {
+          Set<String> seen = new HashSet<>();
+          try (Connection own = small.cluster.connect(2)) {
+            while (!done.get()) {
+              seen.add(Bystander.run(own, query));
+              Thread.sleep(20);
+            }
+          }
+          return seen;
+        });
+    Thread.ofPlatform().start(reader);
+    try {
+      write.execute();
+    } finally {
+      done.set(true);
     }
-    small
-        .sql
-        .unwrap(PGConnection.class)
-        .getCopyAPI()
-        .copyIn("COPY items FROM STDIN", new StringReader(rows.toString()));
+    return reader.get();
+  }
+
+  private static void copyItems(int first, int count) throws SQLException, IOException {
+    try (Writer rows =
+        new OutputStreamWriter(
+            new PGCopyOutputStream(small.sql.unwrap(PGConnection.class), "COPY items FROM STDIN"),
+            StandardCharsets.UTF_8)) {
+      for (int id = first; id < first + count; id++) {
+        rows.write(id + "\t" + id % 1000 + "\t" + id % 77 + "\t" + id / 3 + "\t" + -id);
+        rows.write("\titem " + Long.toHexString(id * 31L) + "\n");
+      }
+    }
   }
 }

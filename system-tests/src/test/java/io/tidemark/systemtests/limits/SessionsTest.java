@@ -22,20 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Operators see and end the sessions of every gateway, and no client holds old rows without limit.
  */
 @Timeout(120)
-class SessionsTest {
-  @TempDir static Path dir;
-  private static Bystander small;
-
-  @BeforeAll
-  static void start() throws SQLException {
-    small = new Bystander(dir);
-  }
-
-  @AfterAll
-  static void stop() throws SQLException {
-    small.close();
-  }
-
+class SessionsTest extends SmallClusterTest {
   @Test
   void anIdleTransactionOnAnotherGatewayIsListedAndEnded() throws Exception {
     try (Connection idle = small.cluster.connect(2)) {

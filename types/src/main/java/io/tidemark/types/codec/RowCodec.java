@@ -65,9 +65,14 @@ public final class RowCodec extends TupleCodec {
     return Arrays.copyOf(data, at);
   }
 
+  /** Returns how many rows {@link #encodeBatch} wrote. */
+  public static int rowCountOf(byte[] batch) {
+    return Math.toIntExact(Varints.read(batch, 0));
+  }
+
   /** Decodes what {@link #encodeBatch} wrote, into new vectors. */
   public Batch decodeBatch(byte[] data) {
-    int size = Math.toIntExact(Varints.read(data, 0));
+    int size = rowCountOf(data);
     int at = Varints.skip(data, 0);
     long[] weights = Varints.read(data, at++) == 0 ? null : new long[size];
     for (int row = 0; weights != null && row < size; row++) {

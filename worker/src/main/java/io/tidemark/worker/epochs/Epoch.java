@@ -1,5 +1,6 @@
 package io.tidemark.worker.epochs;
 
+import java.util.stream.Stream;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
@@ -58,7 +59,7 @@ final class Epoch {
     return new EpochResult(
         stamp().epoch(),
         readings,
-        errors,
+        writes == null ? errors : Stream.concat(errors.stream(), writes.locks().stream()).toList(),
         mostEvents,
         changedRows,
         writes == null ? List.of() : writes.written());

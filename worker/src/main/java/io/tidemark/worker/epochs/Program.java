@@ -21,7 +21,6 @@ final class Program {
   // A lane reads the next epoch's events between the stages of this one, so it needs one of each.
   private final @Nullable Dataflow[] forSources;
   private final @Nullable Dataflow[] forStages;
-  private final @Nullable Dataflow[] forTrials = new Dataflow[1];
 
   Program(Catalog catalog, int shards, int lanes, LongSupplier clockNanos) {
     this.catalog = catalog;
@@ -44,16 +43,6 @@ final class Program {
 
   Dataflow forStages(int lane) {
     return instance(forStages, lane);
-  }
-
-  /**
-   * Returns how many bytes some changes of a table would make its views send, and sends nothing.
-   * Only the lane that runs users' writes calls it.
-   */
-  long measure(RelationId table, Batch changes, ShardWriter state, Dataflow.EpochContext epoch) {
-    Dataflow trial = instance(forTrials, 0);
-    trial.tableChanged(table, changes, state, epoch);
-    return trial.flush().parcels().stream().mapToLong(parcel -> parcel.rows().length).sum();
   }
 
   /** Returns what each view does with each shard under an epoch's plan. */

@@ -84,12 +84,12 @@ final class StageRun {
             epoch.program.catalog(),
             shard.writer(),
             new WriteRoom(
+                context.store().memoryBudgetBytes(),
                 epoch.plan.eventBudget() == 0,
                 () -> context.store().usage().pressure(),
-                (table, changes) ->
-                    epoch.program.measure(table, changes, shard.writer(), epochContext)),
-            (table, changes) ->
-                dataflow.tableChanged(table, changes, shard.writer(), epochContext));
+                dataflow::pendingBytes),
+            dataflow,
+            epochContext);
       }
       dataflow.runStage(
           stage,

@@ -1,12 +1,10 @@
 package io.tidemark.worker.epochs;
 
 import io.tidemark.query.WriteAdmission;
-import io.tidemark.types.Batch;
-import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.function.DoubleSupplier;
-import java.util.function.ToLongBiFunction;
+import java.util.function.LongSupplier;
 
 /**
  * The time and memory that one epoch has for users' writes. A write costs its own rows, and the
@@ -14,20 +12,27 @@ import java.util.function.ToLongBiFunction;
  * writes.
  */
 final class WriteRoom {
-  /** More takes longer than a second, or does not fit beside the copies that are made of it. */
-  private static final long MAX_BYTES = Math.min(96 << 20, Runtime.getRuntime().maxMemory() / 6);
+  /** With more, an epoch would last for over half a second on a slow CPU. */
+  private static final long MOST_BYTES = 6 << 20;
 
-  private static final int EXTRA_BYTES_PER_ROW = 16;
+  /** As for events: rows lie in memory for some epochs before they can be evicted. */
+  private static final int STORE_BYTES_PER_BYTE = 128;
+
+  private static final int EXTRA_BYTES_PER_ROW = 48;
 
   /**
    * A row for a view is also sent, unpacked and sorted before it becomes a delta as a table's does.
    */
   private static final int VIEW_WEIGHT = 3;
 
-  /** A write with no more than this is never put off, and its views' cost is not measured. */
+  /** A write that begins may take this many times the room, since readers wait if it goes on. */
+  private static final int FIRST_TURN = 2;
+
+  /** A write with no more than this may begin until the room is used up so many times over. */
   private static final int FEW_ROWS = 256;
 
   private static final int FEW_BYTES = 256 << 10;
+  private static final int ROOMS_FOR_FEW_ROWS = 4;
 
   /** What each statement may scan, and what all of an epoch's statements may beyond that. */
   private static final int OWN_SCANNED_ROWS = 2048;
@@ -36,42 +41,48 @@ final class WriteRoom {
   private static final int BYTES_PER_SCANNED_ROW = 128;
   private static final double HIGH_PRESSURE = 0.5;
 
+  private final long roomBytes;
   private final boolean diskFull;
   private final DoubleSupplier memoryPressure;
-  private final ToLongBiFunction<RelationId, Batch> viewBytes;
-  private long usedBytes;
+  private final LongSupplier sentBytes;
+  private final long sentBefore;
+  private long writtenBytes;
   private long scannedRows;
-
-  /** Says that a write has to wait for a later epoch. Its gateway sends it again. */
-  static final class Postponed extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    Postponed() {
-      super(null, null, false, false);
-    }
-  }
 
   /**
    * Makes an epoch's room.
    *
-   * @param viewBytes returns how much some changes of a table would make its views send
+   * @param sentBytes rises by what the views send
    */
   WriteRoom(
-      boolean diskFull,
-      DoubleSupplier memoryPressure,
-      ToLongBiFunction<RelationId, Batch> viewBytes) {
+      long storeBytes, boolean diskFull, DoubleSupplier memoryPressure, LongSupplier sentBytes) {
+    roomBytes = Math.min(MOST_BYTES, storeBytes / STORE_BYTES_PER_BYTE);
     this.diskFull = diskFull;
     this.memoryPressure = memoryPressure;
-    this.viewBytes = viewBytes;
+    this.sentBytes = sentBytes;
+    sentBefore = sentBytes.getAsLong();
   }
 
   WriteAdmission forNextWrite() {
-    return new Admission();
+    return new Admission(FIRST_TURN * roomBytes);
+  }
+
+  /** Returns the admission of the writes that began in earlier epochs. */
+  WriteAdmission forTheRest() {
+    return new Admission((long) (roomBytes * Math.max(0, 1 - memoryPressure.getAsDouble())));
+  }
+
+  private long usedBytes() {
+    return writtenBytes + VIEW_WEIGHT * (sentBytes.getAsLong() - sentBefore);
   }
 
   private final class Admission implements WriteAdmission {
+    private final long limitBytes;
     private long ownRows = OWN_SCANNED_ROWS;
-    private long bytes;
+
+    Admission(long limitBytes) {
+      this.limitBytes = limitBytes;
+    }
 
     @Override
     public boolean mayScan(int rows, int rowBytes) {
@@ -83,34 +94,42 @@ final class WriteRoom {
     }
 
     @Override
-    public void admit(Demand demand) {
+    public boolean admits(Demand demand) {
       if (diskFull && demand.grows()) {
-        throw new SqlException(
-            SqlState.INSUFFICIENT_RESOURCES,
-            "a worker's disk is full, so tables cannot grow; DELETE and DROP still work");
+        throw diskIsFull();
       }
       if (demand.rows() <= FEW_ROWS && demand.bytes() <= FEW_BYTES) {
-        return;
+        return usedBytes() <= ROOMS_FOR_FEW_ROWS * roomBytes;
       }
-      if (usedBytes > MAX_BYTES / 8
-          || (demand.grows() && memoryPressure.getAsDouble() > HIGH_PRESSURE)) {
-        throw new Postponed();
-      }
-      take(demand.bytes() + EXTRA_BYTES_PER_ROW * demand.rows());
-      demand
-          .changes()
-          .accept((table, rows) -> take(VIEW_WEIGHT * viewBytes.applyAsLong(table, rows)));
+      return usedBytes() <= roomBytes
+          && !(demand.grows() && memoryPressure.getAsDouble() > HIGH_PRESSURE);
     }
 
-    private void take(long moreBytes) {
-      bytes += moreBytes;
-      usedBytes += moreBytes;
-      if (bytes > MAX_BYTES) {
-        throw new SqlException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "a transaction can change at most %d MB of rows in its tables and their indexes and views; split it into smaller ones"
-                .formatted(MAX_BYTES >> 20));
+    @Override
+    public boolean fitsAtOnce(Demand demand) {
+      long bytes =
+          demand.bytes() + EXTRA_BYTES_PER_ROW * demand.rows() + VIEW_WEIGHT * demand.viewBytes();
+      // No part is smaller than a row with its old version.
+      return demand.rows() <= 2 || bytes <= Math.max(roomBytes / 4, limitBytes - usedBytes());
+    }
+
+    @Override
+    public boolean spend(long rows, long bytes) {
+      writtenBytes += bytes + EXTRA_BYTES_PER_ROW * rows;
+      return usedBytes() < limitBytes;
+    }
+
+    @Override
+    public void requireDisk() {
+      if (diskFull) {
+        throw diskIsFull();
       }
     }
+  }
+
+  private static SqlException diskIsFull() {
+    return new SqlException(
+        SqlState.INSUFFICIENT_RESOURCES,
+        "a worker's disk is full, so tables cannot grow; DROP and a DELETE of up to 16,000 rows still work");
   }
 }

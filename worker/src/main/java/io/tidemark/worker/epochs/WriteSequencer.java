@@ -1,5 +1,9 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.dataflow.pipeline.RowCost;
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.query.WriteTarget;
+import io.tidemark.plan.ViewError;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Build;
@@ -86,13 +90,12 @@ final class WriteSequencer {
     queuedBytes = 0;
   }
 
-  /** Gives the waiting writes to an epoch, or returns null if there are none. */
-  @Nullable Turn take(long epoch) {
-    if (queue.isEmpty()) {
-      return null;
-    }
+  /** Gives the waiting writes to an epoch. */
+  Turn take(long epoch) {
     Turn turn = new Turn(epoch, queue);
-    uncommitted.add(turn);
+    if (!queue.isEmpty()) {
+      uncommitted.add(turn);
+    }
     queue = new ArrayList<>();
     queuedBytes = 0;
     return turn;
@@ -112,6 +115,8 @@ final class WriteSequencer {
     private final SortedMap<Long, Receipts> receipts = new TreeMap<>();
     private final List<RelationId> written = new ArrayList<>();
 
+    private final List<ViewError> locks = new ArrayList<>();
+
     private Turn(long epoch, List<Queued> writes) {
       this.epoch = epoch;
       this.writes = writes;
@@ -122,49 +127,72 @@ final class WriteSequencer {
       return written;
     }
 
+    /** Returns which tables large writes have locked or released. */
+    List<ViewError> locks() {
+      return locks;
+    }
+
     /** Runs the writes, on the lane that has the shard. */
     void run(
-        Catalog catalog, ShardWriter shard, WriteRoom room, BiConsumer<RelationId, Batch> changes) {
+        Catalog catalog,
+        ShardWriter shard,
+        WriteRoom room,
+        Dataflow views,
+        Dataflow.EpochContext context) {
+      WriteTarget target =
+          new WriteTarget(catalog, shard, context.timeMicros(), listener(shard, views, context));
       for (Queued queued : writes) {
         RequestId id = queued.write.id();
         Receipts known = receipts.computeIfAbsent(id.client(), client -> load(shard, client));
         if (known.isNew(id)) {
-          try {
-            receipts.put(
-                id.client(), known.with(id, execute(queued.write, catalog, shard, room, changes)));
-          } catch (WriteRoom.Postponed _) {
-            // Without a receipt it gets no answer, and comes again.
-          }
+          receipts.put(id.client(), known.with(id, execute(queued.write, target, room)));
         }
       }
+      requests.resumeWrites(target, room.forTheRest());
       receipts.forEach(
           (client, updated) -> shard.put(RECEIPTS, key(client), single(Codec.encode(updated))));
     }
 
-    private Outcome execute(
-        Write write,
-        Catalog catalog,
-        ShardWriter shard,
-        WriteRoom room,
-        BiConsumer<RelationId, Batch> changes) {
+    private WriteTarget.Listener listener(
+        ShardWriter shard, Dataflow views, Dataflow.EpochContext context) {
+      return new WriteTarget.Listener() {
+        @Override
+        public void changed(RelationId table, Batch rows) {
+          views.tableChanged(table, rows, shard, context);
+        }
+
+        @Override
+        public RowCost costOf(RelationId table) {
+          return views.costOf(table);
+        }
+
+        @Override
+        public void note(ViewError change) {
+          locks.add(change);
+        }
+
+        @Override
+        public void completed(RelationId build) {
+          written.add(build);
+        }
+      };
+    }
+
+    private Outcome execute(Write write, WriteTarget target, WriteRoom room) {
       if (write.isWithdrawal()) {
         return new Outcome.Failed(
             SqlState.CANNOT_CONNECT_NOW,
             "the node that was applying this large write has failed; the write had no effect");
       }
       RelationId build = write.build();
-      if (build != null && catalog.buildOf(build).filter(Build::awaitsWrites).isEmpty()) {
+      if (build != null && target.catalog().buildOf(build).filter(Build::awaitsWrites).isEmpty()) {
         return new Outcome.Failed(
             SqlState.SERIALIZATION_FAILURE,
             "the transaction was given up before its writes came, and had no effect; try again");
       }
       try {
-        byte[] result =
-            requests.write(write.request(), catalog, shard, room.forNextWrite(), changes);
-        if (build != null) {
-          written.add(build);
-        }
-        return new Outcome.Done(result);
+        return new Outcome.Done(
+            requests.write(write.request(), build, target, room.forNextWrite()));
       } catch (SqlException e) {
         return Outcome.Failed.of(e);
       }

@@ -1,5 +1,6 @@
 package io.tidemark.worker.epochs;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,35 +11,44 @@ import org.junit.jupiter.api.Test;
 
 class WriteRoomTest {
   private static final int MEGABYTE = 1 << 20;
+  private static final long STORE_BYTES = 512 * MEGABYTE;
 
   @Test
   void aFullDiskRefusesOnlyWritesThatGrowTables() {
-    WriteRoom room = new WriteRoom(true, () -> 0, (_, _) -> 0);
-    assertThatThrownBy(() -> room.forNextWrite().admit(demand(10, true)))
+    WriteRoom room = new WriteRoom(STORE_BYTES, true, () -> 0, () -> 0);
+    assertThatThrownBy(() -> room.forNextWrite().admits(demand(10, true)))
         .isInstanceOfSatisfying(
             SqlException.class,
             e -> assertThat(e.state()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES));
-    room.forNextWrite().admit(demand(MEGABYTE, false));
+    assertThat(room.forNextWrite().admits(demand(MEGABYTE, false))).isTrue();
   }
 
   @Test
   void aSecondLargeWriteWaitsForTheNextEpochButASmallOneDoesNot() {
-    WriteRoom room = new WriteRoom(false, () -> 0, (_, _) -> 0);
-    room.forNextWrite().admit(demand(16 * MEGABYTE, true));
-    assertThatThrownBy(() -> room.forNextWrite().admit(demand(MEGABYTE, true)))
-        .isInstanceOf(WriteRoom.Postponed.class);
-    room.forNextWrite().admit(demand(100, true));
+    WriteRoom room = new WriteRoom(STORE_BYTES, false, () -> 0, () -> 0);
+    assertThat(room.forNextWrite().spend(1, 8 * MEGABYTE)).isFalse();
+    assertThat(room.forNextWrite().admits(demand(MEGABYTE, true))).isFalse();
+    assertThat(room.forNextWrite().admits(demand(100, true))).isTrue();
+  }
+
+  @Test
+  void manySmallWritesAreChargedForWhatTheirViewsSend() {
+    AtomicLong sent = new AtomicLong(100L * MEGABYTE);
+    WriteRoom room = new WriteRoom(STORE_BYTES, false, () -> 0, sent::get);
+    assertThat(room.forNextWrite().admits(demand(100, true))).isTrue();
+    sent.addAndGet(6 * MEGABYTE);
+    assertThat(room.forNextWrite().admits(demand(100, true))).isFalse();
   }
 
   @Test
   void aStatementCanFindAFewRowsAfterOthersHaveUsedUpTheEpoch() {
-    WriteRoom room = new WriteRoom(false, () -> 0, (_, _) -> 0);
+    WriteRoom room = new WriteRoom(STORE_BYTES, false, () -> 0, () -> 0);
     assertThat(room.forNextWrite().mayScan(1_000_000, 0)).isFalse();
     assertThat(room.forNextWrite().mayScan(10_000, 0)).isFalse();
     assertThat(room.forNextWrite().mayScan(1000, 0)).isTrue();
   }
 
   private static WriteAdmission.Demand demand(long bytes, boolean grows) {
-    return new WriteAdmission.Demand(1, bytes, grows, _ -> {});
+    return new WriteAdmission.Demand(1, bytes, 0, grows);
   }
 }

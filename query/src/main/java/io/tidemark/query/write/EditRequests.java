@@ -1,0 +1,104 @@
+package io.tidemark.query.write;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.query.PreparedQuery;
+import io.tidemark.query.QueryContext;
+import io.tidemark.query.QueryMemory;
+import io.tidemark.query.Transaction;
+import io.tidemark.query.planning.PlannedQuery;
+import io.tidemark.query.wire.Bindings;
+import io.tidemark.query.wire.RequestKind;
+import io.tidemark.query.wire.WireWriter;
+import io.tidemark.runtime.Codec;
+import io.tidemark.types.Batch;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+
+/** Builds the requests of an UPDATE or DELETE that is a transaction of its own. */
+public final class EditRequests {
+  private final Statement.Write write;
+  private final QueryContext context;
+  private final RowEdit edit;
+  private final Upload upload;
+  private final WriteBudget budget;
+  private final TableChange found;
+  private int slot;
+
+  private EditRequests(
+      Statement.Write write,
+      Relation.Table table,
+      QueryContext context,
+      LongConsumer memory,
+      Upload upload) {
+    this.write = write;
+    this.context = context;
+    this.upload = upload;
+    edit = new RowEdit(write, table, context);
+    budget = new WriteBudget(bytes -> memory.accept(bytes + upload.unsentBytes()));
+    found = new TableChange(table, budget);
+  }
+
+  /** Returns the request that runs the statement on the latest state. */
+  static byte[] direct(Statement.Write write, QueryContext context) {
+    return beginWith(RequestKind.RUN_STATEMENT, write, context).toBytes();
+  }
+
+  /** Works as {@link Transaction#scan} does. */
+  public static CompletableFuture<byte[]> scanned(
+      Statement.Write write,
+      Catalog catalog,
+      QueryContext context,
+      Executor executor,
+      LongConsumer memory,
+      Upload upload) {
+    return StatementRun.start(
+        executor,
+        run -> {
+          Relation.Table table = TableChange.tableIn(catalog, write.table());
+          EditRequests scan = new EditRequests(write, table, context, memory, upload);
+          PreparedQuery matching =
+              new PlannedQuery(scan.edit.matching(), catalog, QueryMemory.OF_PROCESS);
+          return run.drain(matching, context, scan::add, upload::room)
+              .thenCompose(_ -> scan.finish());
+        });
+  }
+
+  private void add(Batch rows) {
+    edit.apply(rows, found);
+    if (upload.isPossible() && (upload.isEmpty() ? found.exceeds(2) : found.exceeds(1))) {
+      sendAhead();
+    }
+  }
+
+  private CompletableFuture<byte[]> finish() {
+    if (upload.isEmpty()) {
+      return CompletableFuture.completedFuture(takeRequest());
+    }
+    sendAhead();
+    return upload.finish().thenApply(_ -> upload.commit(Map.of(slot, write.table())));
+  }
+
+  private void sendAhead() {
+    slot = upload.isEmpty() ? upload.newSlot() : slot;
+    upload.add(slot, takeRequest());
+  }
+
+  private byte[] takeRequest() {
+    WireWriter out = beginWith(RequestKind.APPLY_SCANNED, write, context);
+    found.writeTo(out);
+    found.removed().discard();
+    found.added().discard();
+    return out.toBytes();
+  }
+
+  private static WireWriter beginWith(
+      RequestKind kind, Statement.Write write, QueryContext context) {
+    return kind.begin()
+        .writeBytes(Codec.encode(write))
+        .writeBytes(Bindings.encode(RowEdit.parametersOf(write), context));
+  }
+}

@@ -1,0 +1,185 @@
+package io.tidemark.query.write;
+
+import io.tidemark.dataflow.layout.RowDecoder;
+import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.dataflow.pipeline.RowCost;
+import io.tidemark.plan.Build;
+import io.tidemark.plan.Relation;
+import io.tidemark.query.WriteAdmission;
+import io.tidemark.query.WriteTarget;
+import io.tidemark.query.operator.RowBuffer;
+import io.tidemark.query.operator.RowSource;
+import io.tidemark.query.operator.Shape;
+import io.tidemark.query.wire.RequestKind;
+import io.tidemark.query.wire.WireReader;
+import io.tidemark.query.wire.WireWriter;
+import io.tidemark.query.write.StagedWrite.Phase;
+import io.tidemark.query.write.StagingArea.Entry;
+import io.tidemark.query.write.TableWrites.Resolved;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.StorageFailure;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.codec.RowCodec;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One epoch's part of applying a staged write, or of taking it back. */
+record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
+  /** The most that a table's views may make of one step. */
+  private static final int STEP_ROOM_BYTES = 1 << 20;
+
+  private static final int FIRST_TRUNCATED_ROWS = 16;
+
+  /** Goes on while the epoch has room, and returns whether the write is over. */
+  boolean advance(WriteAdmission admission) {
+    RelationId build = write.build;
+    if (build != null && target.catalog().buildOf(build).filter(Build::awaitsWrites).isEmpty()) {
+      fail(
+          new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "the transaction was given up before its writes ended, and had no effect; try again"));
+    }
+    for (boolean room = true; ; ) {
+      boolean undoing = write.phase == Phase.UNDOING;
+      if (undoing
+          ? write.nextStep == 0
+          : write.nextStep == write.steps && write.nextPiece == write.pieces) {
+        return true;
+      }
+      if (!room) {
+        return false;
+      }
+      if (undoing) {
+        room = apply(--write.nextStep, true, admission);
+      } else if (write.nextStep < write.steps) {
+        room = apply(write.nextStep++, false, admission);
+      } else {
+        checkNextPiece(admission);
+      }
+    }
+  }
+
+  /** Cuts a change that has been checked into steps. */
+  void addSteps(Resolved resolved) {
+    write.rowCount += resolved.rowCount();
+    resolved.change().forEachBatch(rows -> addSteps(resolved.change().table(), rows));
+  }
+
+  private void addSteps(Relation.Table table, Batch rows) {
+    RowCost cost = target.listener().costOf(table.id());
+    byte[] encoded =
+        rows.size() > cost.rowsIn(STEP_ROOM_BYTES)
+            ? null
+            : RowCodec.of(table.types()).encodeBatch(rows);
+    int maxBytes = Math.min(Upload.PIECE_BYTES, cost.bytesIn(STEP_ROOM_BYTES));
+    if (encoded == null || (encoded.length > maxBytes && rows.size() > 1)) {
+      addSteps(table, slice(table, rows, 0, rows.size() / 2));
+      addSteps(table, slice(table, rows, rows.size() / 2, rows.size()));
+    } else if (rows.size() > 0) {
+      byte[] step = new WireWriter().writeLong(table.id().value()).writeBytes(encoded).toBytes();
+      area.put(write, Entry.STEP, write.steps++, step);
+    }
+  }
+
+  /** Applies a step or its opposite, and returns whether there is room for more. */
+  private boolean apply(int index, boolean backward, WriteAdmission admission) {
+    byte[] step = area.get(write, Entry.STEP, index);
+    WireReader in = new WireReader(step);
+    RelationId id = new RelationId(in.readInt());
+    if (!(target.catalog().find(id).orElse(null) instanceof Relation.Table table)) {
+      fail(TableChange.dropped());
+      return true;
+    }
+    Batch rows = RowCodec.of(table.types()).decodeBatch(in.readBytes());
+    ShardWrites.apply(table, writer -> writer.accept(backward ? opposite(rows) : rows), target);
+    return admission.spend(rows.size(), step.length);
+  }
+
+  private void checkNextPiece(WriteAdmission admission) {
+    WireReader piece = new WireReader(area.get(write, Entry.PIECE, write.nextPiece));
+    RelationId id = new RelationId(write.tables[piece.readInt()]);
+    try {
+      admission.requireDisk();
+      if (id.value() == 0 || check(new WireReader(piece.readBytes()), id)) {
+        var _ = area.delete(write, Entry.PIECE, write.nextPiece++);
+      }
+    } catch (StorageFailure e) {
+      throw e;
+    } catch (RuntimeException e) {
+      // It would be thrown again after any rollback, and stop every commit.
+      fail(ShardWrites.forClient(e));
+    }
+  }
+
+  /** Adds a piece's steps, and returns whether those were its last. */
+  private boolean check(WireReader request, RelationId id) {
+    Relation.Table table = TableChange.tableIn(target.catalog(), id);
+    Resolved resolved;
+    if (RequestKind.read(request) == RequestKind.APPLY_SCANNED) {
+      resolved = ShardWrites.readScanned(request, _ -> table, target.shard());
+    } else {
+      TableWrites writes = TableWrites.readFrom(request, _ -> table);
+      if (writes.mode() == TableWrites.Mode.TRUNCATING) {
+        write.truncatedUpTo = removeNextRows(table);
+        return write.truncatedUpTo == null;
+      }
+      resolved = writes.resolve(target.shard());
+    }
+    resolved.change().checkUnique(target.shard());
+    addSteps(resolved);
+    return true;
+  }
+
+  /** Adds steps that remove a piece's worth of rows. Returns the last key, or null at the end. */
+  private byte @Nullable [] removeNextRows(Relation.Table table) {
+    StoredLayout layout = StoredLayout.of(table);
+    RowDecoder decoder = layout.newDecoder(Shape.whole(table.types()).needed());
+    byte[] after = write.truncatedUpTo;
+    long bytes = 0;
+    int limit = FIRST_TRUNCATED_ROWS;
+    for (int rows = 0; rows < Upload.PIECE_ROWS && bytes < Upload.PIECE_BYTES; ) {
+      BytesVector keys = new BytesVector();
+      BytesVector values = new BytesVector();
+      int count = target.shard().scan(layout.table(), KeyRange.ALL, after, limit, keys, values);
+      if (count > 0) {
+        addSteps(table, opposite(decoder.decode(keys, values)));
+      }
+      if (count < limit) {
+        return null;
+      }
+      after = keys.bytes(count - 1);
+      rows += count;
+      bytes += keys.used + values.used;
+      limit = Math.clamp(Upload.PIECE_BYTES * (long) rows / (bytes + 1), 1, RowSource.BATCH_ROWS);
+    }
+    return after;
+  }
+
+  private void fail(SqlException error) {
+    if (write.phase == Phase.APPLYING) {
+      write.phase = Phase.UNDOING;
+      write.failure = error;
+    }
+  }
+
+  private static Batch opposite(Batch rows) {
+    long[] weights = new long[rows.size()];
+    Arrays.setAll(weights, row -> -rows.weight(row));
+    return new Batch(rows.columns(), rows.size(), weights);
+  }
+
+  private static Batch slice(Relation.Table table, Batch rows, int from, int to) {
+    RowBuffer part = new RowBuffer(Shape.whole(table.types()));
+    part.gather(new Batch(rows.columns(), rows.size()), IntStream.range(from, to).toArray(), to - from);
+    long[] weights = rows.weights();
+    return new Batch(
+        part.batch().columns(),
+        to - from,
+        weights == null ? null : Arrays.copyOfRange(weights, from, to));
+  }
+}

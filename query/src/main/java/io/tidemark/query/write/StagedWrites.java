@@ -1,0 +1,208 @@
+package io.tidemark.query.write;
+
+import io.tidemark.plan.ViewError;
+import io.tidemark.query.WriteAdmission;
+import io.tidemark.query.WriteResult;
+import io.tidemark.query.WriteTarget;
+import io.tidemark.query.wire.WireReader;
+import io.tidemark.query.wire.WireWriter;
+import io.tidemark.query.write.StagedWrite.Phase;
+import io.tidemark.query.write.StagingArea.Entry;
+import io.tidemark.query.write.TableWrites.Resolved;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes large transactions from their first piece to their outcome, a bounded part in each epoch.
+ * From the first changed row to the last, their tables take no other writes, and no query can read
+ * them or the views over them. So nobody sees a part of one.
+ */
+final class StagedWrites {
+  /** A gateway that has died sends no word. This is longer than a transaction may be idle. */
+  private static final long PATIENCE_MICROS = TimeUnit.MICROSECONDS.convert(Duration.ofMinutes(30));
+
+  private static final int MAX_WRITES = 256;
+
+  /** An entry may have to be read from the disk before it can be deleted. */
+  private static final int DELETED_STEPS_PER_EPOCH = 64;
+
+  private static final int STEPS_PER_PIECE = 8;
+
+  private final WriteTarget target;
+  private final WriteAdmission admission;
+  private final StagingArea area;
+
+  StagedWrites(WriteTarget target, WriteAdmission admission, StagingArea area) {
+    this.target = target;
+    this.admission = admission;
+    this.area = area;
+  }
+
+  /** Keeps some pieces, for the write with a number or for a new one. */
+  WriteResult stage(WireReader in, int bytes) {
+    admission.requireDisk();
+    if (!admission.admits(new WriteAdmission.Demand(0, bytes, 0, true))) {
+      return WriteResult.BUSY;
+    }
+    long number = in.readLong();
+    StagedWrite write = number == 0 ? open() : staging(number);
+    for (int index = in.readInt(); in.hasMore(); index++) {
+      addPiece(write, index, in.readInt(), in.readBytes());
+    }
+    write.touchedMicros = target.timeMicros();
+    var _ = admission.spend(0, bytes);
+    return WriteResult.done(write.number);
+  }
+
+  WriteResult commit(WireReader in, @Nullable RelationId build) {
+    StagedWrite write = staging(in.readLong());
+    write.tables = in.readInts();
+    write.touchedMicros = target.timeMicros();
+    if (write.tableIds().stream().anyMatch(area::isLocked)) {
+      return WriteResult.LOCKED;
+    }
+    return admission.admits(new WriteAdmission.Demand(Upload.PIECE_ROWS, 0, 0, false))
+        ? begin(write, build)
+        : WriteResult.BUSY;
+  }
+
+  /** Begins to apply changes that have been checked, but may not fit this epoch. */
+  WriteResult applyChecked(List<Resolved> changes, @Nullable RelationId build) {
+    StagedWrite write = open();
+    write.tables = changes.stream().mapToInt(each -> each.change().table().id().value()).toArray();
+    StagedRun run = new StagedRun(write, target, area);
+    changes.forEach(run::addSteps);
+    return begin(write, build);
+  }
+
+  /** Begins a request that truncates more rows than one epoch can. */
+  WriteResult applyUnchecked(List<TableWrites> tables, @Nullable RelationId build) {
+    admission.requireDisk();
+    if (!admission.admits(new WriteAdmission.Demand(Upload.PIECE_ROWS, 0, 0, false))) {
+      return WriteResult.BUSY;
+    }
+    StagedWrite write = open();
+    write.tables = tables.stream().mapToInt(each -> each.change().table().id().value()).toArray();
+    for (int slot = 0; slot < tables.size(); slot++) {
+      for (byte[] piece : tables.get(slot).pieces()) {
+        addPiece(write, write.pieces, slot, piece);
+      }
+    }
+    return begin(write, build);
+  }
+
+  WriteResult await(WireReader in) {
+    StagedWrite write = area.find(in.readLong());
+    if (write == null) {
+      throw new SqlException(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN, "the outcome of this large write is forgotten");
+    }
+    return outcomeOf(write);
+  }
+
+  WriteResult discard(WireReader in) {
+    StagedWrite write = area.find(in.readLong());
+    if (write != null && write.phase == Phase.STAGING) {
+      write.phase = Phase.OVER;
+      write.awaited = false;
+    }
+    return WriteResult.done(0);
+  }
+
+  /** Does this epoch's part of the writes that are under way. */
+  void resume() {
+    List<StagedWrite> running = area.writes().stream().filter(StagedWrite::holdsLocks).toList();
+    if (!running.isEmpty()) {
+      // They take turns, so that a short one does not wait for the end of a long one.
+      StagedWrite write = running.getFirst();
+      area.writes().remove(write);
+      area.writes().add(write);
+      advance(write);
+    }
+    int deletions = DELETED_STEPS_PER_EPOCH;
+    for (StagedWrite write : List.copyOf(area.writes())) {
+      if (!write.holdsLocks() && target.timeMicros() - write.touchedMicros > PATIENCE_MICROS) {
+        write.phase = Phase.OVER;
+        write.awaited = false;
+      }
+      deletions = write.phase == Phase.OVER ? sweep(write, deletions) : deletions;
+    }
+  }
+
+  private StagedWrite open() {
+    if (area.writes().size() >= MAX_WRITES) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES, "too many large writes are under way; try again later");
+    }
+    return area.open(target.timeMicros());
+  }
+
+  private StagedWrite staging(long number) {
+    StagedWrite write = area.find(number);
+    if (write == null || write.phase != Phase.STAGING) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "this large transaction was given up after 30 minutes without rows, and had no effect");
+    }
+    return write;
+  }
+
+  private void addPiece(StagedWrite write, int index, int slot, byte[] request) {
+    area.put(
+        write, Entry.PIECE, index, new WireWriter().writeLong(slot).writeBytes(request).toBytes());
+    write.pieces = Math.max(write.pieces, index + 1);
+  }
+
+  private WriteResult begin(StagedWrite write, @Nullable RelationId build) {
+    write.phase = Phase.APPLYING;
+    write.build = build;
+    write.tableIds().forEach(table -> target.listener().note(ViewError.largeWrites(table, 1)));
+    advance(write);
+    return outcomeOf(write);
+  }
+
+  private void advance(StagedWrite write) {
+    if (!new StagedRun(write, target, area).advance(admission)) {
+      return;
+    }
+    write.phase = Phase.OVER;
+    write.touchedMicros = target.timeMicros();
+    write.tableIds().forEach(table -> target.listener().note(ViewError.largeWrites(table, -1)));
+    if (write.failure == null && write.build != null) {
+      target.listener().completed(write.build);
+    }
+    var _ = sweep(write, 1);
+  }
+
+  private WriteResult outcomeOf(StagedWrite write) {
+    if (write.phase != Phase.OVER) {
+      return new WriteResult(WriteResult.Kind.RUNNING, write.number);
+    }
+    write.awaited = false;
+    var _ = sweep(write, 0);
+    if (write.failure != null) {
+      throw write.failure;
+    }
+    return WriteResult.done(write.rowCount);
+  }
+
+  /** Deletes up to so many stored steps, or pieces in their place, and returns how many are left. */
+  private int sweep(StagedWrite write, int deletions) {
+    int left = deletions;
+    while (left > 0 && write.steps > 0) {
+      left -= area.delete(write, Entry.STEP, --write.steps) ? 1 : 0;
+    }
+    while (left > 0 && write.pieces > write.nextPiece) {
+      left -= area.delete(write, Entry.PIECE, --write.pieces) ? STEPS_PER_PIECE : 0;
+    }
+    if (write.steps == 0 && write.pieces == write.nextPiece && !write.awaited) {
+      area.writes().remove(write);
+    }
+    return left;
+  }
+}

@@ -1,0 +1,235 @@
+package io.tidemark.query;
+
+import static io.tidemark.query.Client.failureOf;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.dataflow.heap.HeapShard;
+import io.tidemark.plan.ViewError;
+import io.tidemark.query.write.Upload;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes that take many epochs, since each has room for only a few thousand rows. */
+class StagedWritesTest {
+  private static final int ROWS_PER_EPOCH = 5000;
+  private static final String LOAD = "INSERT INTO %s SELECT n, n %% 10 FROM generate_series(%d, %d) n";
+
+  private final Database database =
+      Database.onHeap(2)
+          .create(
+              """
+              CREATE TABLE keyed (id int PRIMARY KEY, n int);
+              CREATE TABLE bag (id int, n int);
+              CREATE TABLE other (id int PRIMARY KEY, n int);
+              CREATE MATERIALIZED VIEW keyed_sum AS SELECT count(*) AS rows, sum(n) FROM keyed;
+              CREATE MATERIALIZED VIEW bag_sum AS SELECT count(*) AS rows, sum(n) FROM bag;
+              """);
+  private final Client client = new Client(database);
+  private final List<ViewError> notes = new ArrayList<>();
+  private final List<Upload> uploads = new ArrayList<>();
+  private final int rowsAtFirst = storedRows();
+  private long timeMicros;
+  private boolean diskFull;
+
+  @AfterEach
+  void nothingIsLeftBehind() {
+    uploads.forEach(Upload::abandon);
+    assertThat(locks()).isZero();
+    for (String table : List.of("keyed", "bag", "other")) {
+      assertThat(commit(client.request("TRUNCATE " + table)).kind()).isEqualTo(WriteResult.Kind.DONE);
+    }
+    for (int epoch = 0; epoch < 10; epoch++) {
+      idle();
+    }
+    // Only the list of staged writes is new.
+    assertThat(storedRows()).isEqualTo(rowsAtFirst + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"keyed", "bag"})
+  void aLoadLocksOnlyItsTableAndUntilItsLastRow(String table) {
+    WriteResult begun = send(client.request(upload(), LOAD.formatted(table, 1, 60_000)));
+
+    assertThat(begun.kind()).isEqualTo(WriteResult.Kind.RUNNING);
+    assertThat(locks()).isOne();
+    assertThat(send(client.request("DELETE FROM " + table + " WHERE id = 1")))
+        .isEqualTo(WriteResult.LOCKED);
+    assertThat(send(client.request("INSERT INTO other VALUES (1, 1)")).number()).isOne();
+    client.errors = List.copyOf(notes);
+    assertThat(failureOf(() -> client.query("SELECT * FROM " + table + "_sum")))
+        .isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+    client.errors = List.of();
+
+    assertThat(finish(begun).number()).isEqualTo(60_000);
+    assertHolds(table, "60000|270000");
+  }
+
+  @Test
+  void aLateDuplicateTakesBackTheTruncationAndAllRows() {
+    commit(client.request(upload(), LOAD.formatted("keyed", 1, 60_000)));
+    Transaction transaction = Transaction.begin(_ -> {}, upload());
+    client.write(transaction, "TRUNCATE keyed");
+    client.write(transaction, LOAD.formatted("keyed", 30_001, 100_000));
+    client.write(transaction, LOAD.formatted("other", 1, 3));
+    transaction.prepare().join();
+    assertThat(commit(client.request("INSERT INTO other VALUES (3, 0)")).number()).isOne();
+
+    assertThat(failureOf(() -> commit(transaction.request()))).isEqualTo(SqlState.UNIQUE_VIOLATION);
+    assertHolds("keyed", "60000|270000");
+    assertThat(client.query("SELECT max(id) FROM keyed")).containsExactly("60000");
+    assertThat(client.query("SELECT * FROM other")).containsExactly("3|0");
+  }
+
+  @Test
+  void aKeyThatComesTwiceInDifferentPiecesFailsTheLoad() {
+    byte[] request =
+        client.request(
+            upload(), "INSERT INTO keyed SELECT n % 59999, 1 FROM generate_series(1, 60000) n");
+    assertThat(failureOf(() -> commit(request))).isEqualTo(SqlState.UNIQUE_VIOLATION);
+    assertHolds("keyed", "0|null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"keyed", "bag"})
+  void aLongUpdateKeepsWhatOthersWroteWhileItWasStaged(String table) {
+    commit(client.request(upload(), LOAD.formatted(table, 1, 60_000)));
+    byte[] update = client.scan(upload(), "UPDATE %s SET n = n + 1".formatted(table));
+    if (table.equals("keyed")) {
+      commit(client.request("UPDATE keyed SET n = n + 100 WHERE id = 59000"));
+    } else {
+      commit(client.request("INSERT INTO bag VALUES (0, 100)"));
+    }
+
+    assertThat(commit(update).number()).isEqualTo(60_000);
+    assertHolds(table, (table.equals("keyed") ? "60000" : "60001") + "|330100");
+  }
+
+  @Test
+  void aLargeUpsertMergesPieceByPiece() {
+    commit(client.request(upload(), LOAD.formatted("keyed", 1, 60_000)));
+    String upsert =
+        LOAD.formatted("keyed", 30_001, 90_000)
+            + " ON CONFLICT (id) DO UPDATE SET n = keyed.n + excluded.n";
+
+    assertThat(commit(client.request(upload(), upsert)).number()).isEqualTo(60_000);
+    assertHolds("keyed", "90000|540000");
+  }
+
+  @Test
+  void aDiskThatFillsUpTakesTheLoadBack() {
+    WriteResult begun = send(client.request(upload(), LOAD.formatted("bag", 1, 60_000)));
+    diskFull = true;
+    assertThat(failureOf(() -> finish(begun))).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+    diskFull = false;
+    assertHolds("bag", "0|null");
+  }
+
+  @Test
+  void piecesThatNobodyCommitsAreDeleted() {
+    byte[] request = client.request(upload(), LOAD.formatted("keyed", 1, 60_000));
+    timeMicros += TimeUnit.MICROSECONDS.convert(Duration.ofMinutes(31));
+    idle();
+    assertThatThrownBy(() -> commit(request)).hasMessageContaining("was given up");
+    assertHolds("keyed", "0|null");
+  }
+
+  private void assertHolds(String table, String countAndSum) {
+    assertThat(client.query("SELECT count(*), sum(n) FROM " + table)).containsExactly(countAndSum);
+    assertThat(client.query("SELECT * FROM " + table + "_sum")).containsExactly(countAndSum);
+  }
+
+  private long locks() {
+    return notes.stream().mapToLong(ViewError::rows).sum();
+  }
+
+  private int storedRows() {
+    return ((HeapShard) database.shards().getFirst()).rowCount();
+  }
+
+  private Upload upload() {
+    uploads.add(new Upload(request -> CompletableFuture.completedFuture(send(request).toBytes())));
+    return uploads.getLast();
+  }
+
+  private WriteResult commit(byte[] request) {
+    return finish(send(request));
+  }
+
+  private WriteResult finish(WriteResult begun) {
+    WriteResult result = begun;
+    while (result.kind() == WriteResult.Kind.RUNNING) {
+      result = send(result.inquiry());
+    }
+    return result;
+  }
+
+  /** Runs an epoch that has one request. */
+  private WriteResult send(byte[] request) {
+    AtomicReference<Object> outcome = new AtomicReference<>();
+    database.runEpoch(
+        notes,
+        timeMicros,
+        target -> {
+          try {
+            outcome.set(database.requests.write(request, null, target, new FewRows()));
+          } catch (SqlException e) {
+            outcome.set(e);
+          }
+          database.requests.resumeWrites(target, new FewRows());
+        });
+    if (outcome.get() instanceof SqlException e) {
+      throw e;
+    }
+    return WriteResult.of((byte[]) outcome.get());
+  }
+
+  private void idle() {
+    database.runEpoch(
+        notes, timeMicros, target -> database.requests.resumeWrites(target, new FewRows()));
+  }
+
+  private final class FewRows implements WriteAdmission {
+    private long left = ROWS_PER_EPOCH;
+    private long scanned;
+
+    @Override
+    public boolean mayScan(int rows, int bytes) {
+      scanned += rows;
+      return scanned <= ROWS_PER_EPOCH;
+    }
+
+    @Override
+    public boolean admits(Demand demand) {
+      return true;
+    }
+
+    @Override
+    public boolean fitsAtOnce(Demand demand) {
+      return demand.rows() <= left;
+    }
+
+    @Override
+    public boolean spend(long rows, long bytes) {
+      left -= rows;
+      return left > 0;
+    }
+
+    @Override
+    public void requireDisk() {
+      if (diskFull) {
+        throw new SqlException(SqlState.INSUFFICIENT_RESOURCES, "the disk is full");
+      }
+    }
+  }
+}
