@@ -144,8 +144,13 @@ final class Session {
                   PreparedQuery.prepare(query, snapshot.catalog()), query.columns());
             });
     CompletableFuture<List<String>> result = new CompletableFuture<>();
-    starting.add(
-        () -> pull(plan.query.open(context(snapshot)), plan.columns, new ArrayList<>(), result));
+    starting.add(() -> {
+      try {
+        pull(plan.query.open(context(snapshot)), plan.columns, new ArrayList<>(), result);
+      } catch (SqlException e) {
+        result.completeExceptionally(e);
+      }
+    });
     loop.execute(this::startQueries);
     return result;
   }

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 /** Turns the data of COPY FROM, in chunks that may end anywhere, into batches of a table's rows. */
 public final class CopyReader {
   private static final int BATCH_ROWS = 1024;
+  private static final int BATCH_BYTES = 256 << 10;
   private static final int MAX_LINE_BYTES = 16 << 20;
   static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
@@ -32,6 +33,7 @@ public final class CopyReader {
   private final Headings headings;
   private final Vector[] vectors;
   private int batchRows;
+  private int batchBytes;
   private long rowCount;
 
   private byte[] line = new byte[256];
@@ -161,8 +163,9 @@ public final class CopyReader {
     }
     linesRead += breaksInQuotes;
     breaksInQuotes = 0;
+    batchBytes += length;
     length = 0;
-    if (batchRows == BATCH_ROWS) {
+    if (batchRows == BATCH_ROWS || batchBytes >= BATCH_BYTES) {
       flush();
     }
   }
@@ -221,6 +224,7 @@ public final class CopyReader {
   }
 
   private void flush() {
+    batchBytes = 0;
     if (batchRows > 0) {
       sink.accept(new Batch(vectors, batchRows));
       Arrays.stream(vectors).forEach(Vector::clear);
