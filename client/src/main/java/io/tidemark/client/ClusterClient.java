@@ -335,7 +335,8 @@ public final class ClusterClient implements Cluster {
   private CompletableFuture<byte[]> submit(byte[] request, @Nullable RelationId build) {
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
     use();
-    writes.submit(new WriteSender(platform.network(), feed, request, build), OUTCOME_UNKNOWN, answer);
+    writes.submit(
+        new WriteSender(platform.network(), feed, request, build), OUTCOME_UNKNOWN, answer);
     return answer;
   }
 

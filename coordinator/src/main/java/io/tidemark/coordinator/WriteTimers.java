@@ -1,9 +1,9 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.plan.ViewError;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.LogRecord;
 import io.tidemark.plan.Build;
+import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;

@@ -87,7 +87,10 @@ public record ViewError(
 
   /** Returns whether the error ends by itself. */
   public boolean passes() {
-    return isLargeWrite() || message.equals(UNFINISHED_LOAD) || message.equals(BACKLOG) || holdsSources();
+    return isLargeWrite()
+        || message.equals(UNFINISHED_LOAD)
+        || message.equals(BACKLOG)
+        || holdsSources();
   }
 
   /** Returns whether it is about a table, which is in the middle of a write. */

@@ -1,13 +1,9 @@
 package io.tidemark.query;
 
-import io.tidemark.plan.Catalog;
 import io.tidemark.query.worker.ShardReads;
 import io.tidemark.query.write.ShardWrites;
 import io.tidemark.storage.ShardReader;
-import io.tidemark.storage.ShardWriter;
-import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
-import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,11 @@
 package io.tidemark.query;
 
-import io.tidemark.query.write.EditRequests;
-import io.tidemark.query.write.Upload;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
-import io.tidemark.query.wire.WireReader;
+import io.tidemark.query.write.EditRequests;
 import io.tidemark.query.write.PendingWrites;
-import io.tidemark.query.write.ShardWrites;
+import io.tidemark.query.write.Upload;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import java.util.Optional;
@@ -19,16 +17,16 @@ import java.util.function.LongConsumer;
 /**
  * Gathers writes at a gateway into one request for {@link ShardRequests#write}, and an {@link
  * Upload} if they are many. Until that request is sent they have no effect, so to roll back is to
- * close this object. One statement runs at a time, and
- * after a failure the transaction must be dropped.
+ * close this object. One statement runs at a time, and after a failure the transaction must be
+ * dropped.
  *
  * <p>Statements may read shards. Hold their epoch until their future completes, or cancel the
  * future to stop them. They run in the calling thread and go on in {@code executor}.
  */
 public interface Transaction {
   /**
-   * The most that one transaction may keep in memory: the old and new rows, encoded, and 16 bytes for each.
-   * A node whose heap is less than eight times this allows less. More fails with 54000.
+   * The most that one transaction may keep in memory: the old and new rows, encoded, and 16 bytes
+   * for each. A node whose heap is less than eight times this allows less. More fails with 54000.
    */
   int MAX_REQUEST_BYTES = 64 << 20;
 

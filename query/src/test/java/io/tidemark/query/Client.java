@@ -1,6 +1,5 @@
 package io.tidemark.query;
 
-import io.tidemark.query.write.Upload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -10,6 +9,7 @@ import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewError;
 import io.tidemark.query.operator.Futures;
 import io.tidemark.query.planning.PlannedQuery;
+import io.tidemark.query.write.Upload;
 import io.tidemark.sql.BoundStatement;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.Batch;

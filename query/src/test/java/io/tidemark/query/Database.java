@@ -1,14 +1,13 @@
 package io.tidemark.query;
 
-import io.tidemark.dataflow.pipeline.RowCost;
-import io.tidemark.plan.ViewError;
-import java.util.function.Consumer;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.DataflowPlan;
 import io.tidemark.dataflow.heap.HeapShard;
+import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.ViewError;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A catalog and its shards, with one thread that applies writes and keeps the views up to date. */

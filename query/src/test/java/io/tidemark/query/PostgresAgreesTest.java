@@ -1,8 +1,8 @@
 package io.tidemark.query;
 
-import io.tidemark.query.write.Upload;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.query.write.Upload;
 import io.tidemark.testkit.PostgresServer;
 import io.tidemark.types.SqlException;
 import java.io.IOException;

@@ -23,7 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Writes that take many epochs, since each has room for only a few thousand rows. */
 class StagedWritesTest {
   private static final int ROWS_PER_EPOCH = 5000;
-  private static final String LOAD = "INSERT INTO %s SELECT n, n %% 10 FROM generate_series(%d, %d) n";
+  private static final String LOAD =
+      "INSERT INTO %s SELECT n, n %% 10 FROM generate_series(%d, %d) n";
 
   private final Database database =
       Database.onHeap(2)
@@ -47,7 +48,8 @@ class StagedWritesTest {
     uploads.forEach(Upload::abandon);
     assertThat(locks()).isZero();
     for (String table : List.of("keyed", "bag", "other")) {
-      assertThat(commit(client.request("TRUNCATE " + table)).kind()).isEqualTo(WriteResult.Kind.DONE);
+      assertThat(commit(client.request("TRUNCATE " + table)).kind())
+          .isEqualTo(WriteResult.Kind.DONE);
     }
     for (int epoch = 0; epoch < 10; epoch++) {
       idle();

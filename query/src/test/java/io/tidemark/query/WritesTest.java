@@ -1,11 +1,11 @@
 package io.tidemark.query;
 
-import io.tidemark.query.write.Upload;
 import static io.tidemark.query.Client.failureOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.plan.Relation;
+import io.tidemark.query.write.Upload;
 import io.tidemark.types.Batch;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.SqlState;
@@ -163,8 +163,9 @@ class WritesTest {
   @Test
   void aTakenKeyFailsTheStatementOrElseTheCommit() {
     assertThat(
-            failureOf(
-                () -> client.write(Transaction.begin(_ -> {}, Upload.none()), "INSERT INTO stock VALUES (1, 1)")))
+            failureOf(() ->
+                client.write(
+                    Transaction.begin(_ -> {}, Upload.none()), "INSERT INTO stock VALUES (1, 1)")))
         .isEqualTo(SqlState.UNIQUE_VIOLATION);
     client.write(transaction, "INSERT INTO stock VALUES (3, 1)");
     client.write("INSERT INTO stock VALUES (3, 2)");

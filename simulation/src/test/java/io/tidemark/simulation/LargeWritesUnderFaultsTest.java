@@ -176,7 +176,8 @@ class LargeWritesUnderFaultsTest {
                   counts(session, "wide", epoch),
                   (table, view) -> {
                     assertThat(table).isEqualTo(view).containsAll(due);
-                    assertThat(table).allMatch(row -> row.endsWith(" 600") && !refused.contains(row));
+                    assertThat(table)
+                        .allMatch(row -> row.endsWith(" 600") && !refused.contains(row));
                   })
               .whenComplete((_, _) -> hold.close());
         });

@@ -1,6 +1,5 @@
 package io.tidemark.simulation;
 
-import io.tidemark.query.write.Upload;
 import io.tidemark.client.Cluster;
 import io.tidemark.client.Snapshot;
 import io.tidemark.plan.Catalog;
@@ -11,6 +10,7 @@ import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.Step;
 import io.tidemark.query.Transaction;
+import io.tidemark.query.write.Upload;
 import io.tidemark.runtime.Loop;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.Batch;
@@ -128,7 +128,7 @@ final class Session {
                 context(snapshot, value),
                 loop,
                 _ -> {},
- new Upload(cluster::write)))
+                new Upload(cluster::write)))
         .thenCompose(cluster::write)
         .thenApply(Transaction::rowCount);
   }

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.query.write.Upload;
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyReader;
@@ -13,6 +12,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.Transaction;
+import io.tidemark.query.write.Upload;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;

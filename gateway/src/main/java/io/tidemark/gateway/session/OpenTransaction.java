@@ -1,11 +1,11 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.query.write.Upload;
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.Transaction;
+import io.tidemark.query.write.Upload;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
@@ -15,8 +15,8 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the current transaction holds and has yet to commit. Nothing in here has taken effect,
- * so to roll back is to close it.
+ * What the current transaction holds and has yet to commit. Nothing in here has taken effect, so to
+ * roll back is to close it.
  */
 public final class OpenTransaction implements AutoCloseable {
   private static final int MAX_SAVEPOINTS = 10_000;

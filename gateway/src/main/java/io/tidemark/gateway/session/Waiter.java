@@ -1,10 +1,10 @@
 package io.tidemark.gateway.session;
 
-import java.time.Duration;
 import io.netty.channel.EventLoop;
 import io.tidemark.gateway.admission.Turns;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;

@@ -2,7 +2,6 @@ package io.tidemark.gateway.wire;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.gateway.copy.CopyReader;
 import io.tidemark.gateway.execution.CopyingIn;
 import io.tidemark.gateway.execution.CopyingOut;
 import io.tidemark.gateway.execution.Execution;

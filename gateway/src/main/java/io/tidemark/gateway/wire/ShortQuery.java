@@ -1,6 +1,5 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.gateway.session.TableWaits;
 import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.model.snapshots.Unit;
@@ -10,6 +9,7 @@ import io.tidemark.gateway.execution.Execution;
 import io.tidemark.gateway.execution.Executions;
 import io.tidemark.gateway.execution.Restriction;
 import io.tidemark.gateway.session.Session;
+import io.tidemark.gateway.session.TableWaits;
 import io.tidemark.gateway.session.Waiter;
 import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.SharedResult;

@@ -58,7 +58,13 @@ public final class ShardReads {
         yield spares.take().run(page, shard, others, spares);
       }
       case BACKUP_PAGE -> BackupPages.serve(in, shard);
-      case CHANGE_ROWS, RUN_STATEMENT, APPLY_SCANNED, STAGE, COMMIT_STAGED, AWAIT_STAGED, DISCARD_STAGED ->
+      case CHANGE_ROWS,
+          RUN_STATEMENT,
+          APPLY_SCANNED,
+          STAGE,
+          COMMIT_STAGED,
+          AWAIT_STAGED,
+          DISCARD_STAGED ->
           throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a write was sent as a read");
     };
   }

@@ -1,8 +1,5 @@
 package io.tidemark.query.write;
 
-import io.tidemark.types.SqlState;
-import io.tidemark.types.SqlException;
-import java.util.OptionalInt;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.layout.RowWriter;
 import io.tidemark.dataflow.layout.StoredLayout;
@@ -22,12 +19,15 @@ import io.tidemark.query.worker.OneShard;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -249,7 +249,10 @@ final class PendingTable {
   }
 
   boolean isEmpty() {
-    return slot.isEmpty() && !hasRows() && deferred.isEmpty() && mode != TableWrites.Mode.TRUNCATING;
+    return slot.isEmpty()
+        && !hasRows()
+        && deferred.isEmpty()
+        && mode != TableWrites.Mode.TRUNCATING;
   }
 
   private boolean hasRows() {

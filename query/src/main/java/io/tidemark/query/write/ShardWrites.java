@@ -1,43 +1,31 @@
 package io.tidemark.query.write;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import java.util.function.Function;
-import java.util.function.Consumer;
-import io.tidemark.types.HeapGuard;
-import io.tidemark.query.WriteTarget;
-import io.tidemark.query.WriteResult;
 import io.tidemark.dataflow.layout.RowWriter;
 import io.tidemark.dataflow.layout.StoredLayout;
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
-import io.tidemark.query.PreparedQuery;
-import io.tidemark.query.QueryContext;
-import io.tidemark.query.QueryMemory;
-import io.tidemark.query.Transaction;
 import io.tidemark.query.WriteAdmission;
-import io.tidemark.query.planning.PlannedQuery;
+import io.tidemark.query.WriteResult;
+import io.tidemark.query.WriteTarget;
 import io.tidemark.query.wire.Bindings;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
-import io.tidemark.query.wire.WireWriter;
 import io.tidemark.query.worker.OneShard;
 import io.tidemark.query.write.TableWrites.Resolved;
 import io.tidemark.runtime.Codec;
 import io.tidemark.storage.ShardReader;
-import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
+import io.tidemark.types.HeapGuard;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs requests that write. All that can fail is checked before anything is changed. */
 public final class ShardWrites {
@@ -183,7 +171,8 @@ public final class ShardWrites {
           new SqlException(
               SqlState.INSUFFICIENT_RESOURCES, "the write had no effect: " + failure.getMessage());
       default ->
-          new SqlException(SqlState.PROTOCOL_VIOLATION, "the write's rows cannot be read: " + failure);
+          new SqlException(
+              SqlState.PROTOCOL_VIOLATION, "the write's rows cannot be read: " + failure);
     };
   }
 

@@ -175,7 +175,8 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
 
   private static Batch slice(Relation.Table table, Batch rows, int from, int to) {
     RowBuffer part = new RowBuffer(Shape.whole(table.types()));
-    part.gather(new Batch(rows.columns(), rows.size()), IntStream.range(from, to).toArray(), to - from);
+    part.gather(
+        new Batch(rows.columns(), rows.size()), IntStream.range(from, to).toArray(), to - from);
     long[] weights = rows.weights();
     return new Batch(
         part.batch().columns(),

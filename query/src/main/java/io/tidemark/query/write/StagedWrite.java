@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far a transaction has come that is too large for one epoch. Its <em>pieces</em> are requests
  * that each change one table. When a piece's turn comes it is checked against the stored rows and
- * cut into <em>steps</em>, which are applied one by one. If a later piece fails, the steps are taken
- * back, the last first.
+ * cut into <em>steps</em>, which are applied one by one. If a later piece fails, the steps are
+ * taken back, the last first.
  */
 final class StagedWrite {
   /** The shard stores these names. */
@@ -61,7 +61,11 @@ final class StagedWrite {
   }
 
   List<RelationId> tableIds() {
-    return Arrays.stream(tables).filter(id -> id != 0).distinct().mapToObj(RelationId::new).toList();
+    return Arrays.stream(tables)
+        .filter(id -> id != 0)
+        .distinct()
+        .mapToObj(RelationId::new)
+        .toList();
   }
 
   static StagedWrite readFrom(WireReader in) {

@@ -191,7 +191,9 @@ final class StagedWrites {
     return WriteResult.done(write.rowCount);
   }
 
-  /** Deletes up to so many stored steps, or pieces in their place, and returns how many are left. */
+  /**
+   * Deletes up to so many stored steps, or pieces in their place, and returns how many are left.
+   */
   private int sweep(StagedWrite write, int deletions) {
     int left = deletions;
     while (left > 0 && write.steps > 0) {

@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The staged writes, as the shard of users' tables stores them. They commit and roll back with the
- * rows, so any leader can go on with them. One entry lists them all, and the others are their pieces
- * and steps. Nothing reaches the shard before {@link #save}, so a write that ends in its first
- * epoch stores no steps.
+ * rows, so any leader can go on with them. One entry lists them all, and the others are their
+ * pieces and steps. Nothing reaches the shard before {@link #save}, so a write that ends in its
+ * first epoch stores no steps.
  */
 final class StagingArea {
   /** Relation 0 is no relation of any catalog. */
@@ -69,7 +69,8 @@ final class StagingArea {
   }
 
   boolean isLocked(RelationId table) {
-    return writes.stream().anyMatch(write -> write.holdsLocks() && write.tableIds().contains(table));
+    return writes.stream()
+        .anyMatch(write -> write.holdsLocks() && write.tableIds().contains(table));
   }
 
   StagedWrite open(long nowMicros) {

@@ -1,7 +1,5 @@
 package io.tidemark.query.write;
 
-import java.util.concurrent.Future;
-import java.util.function.Supplier;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
@@ -12,8 +10,10 @@ import io.tidemark.types.SqlState;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The queries of one writing statement, which run one after another until it ends or is cancelled.
@@ -65,7 +65,11 @@ final class StatementRun {
     return drained.whenComplete((_, _) -> cursor.close());
   }
 
-  private void pump(Cursor cursor, Consumer<Batch> sink, Supplier<CompletableFuture<?>> room, CompletableFuture<Step> drained) {
+  private void pump(
+      Cursor cursor,
+      Consumer<Batch> sink,
+      Supplier<CompletableFuture<?>> room,
+      CompletableFuture<Step> drained) {
     Step step;
     try {
       do {

@@ -1,17 +1,17 @@
 package io.tidemark.query.write;
 
-import io.tidemark.storage.ShardReader;
-import java.util.function.Function;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
+import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** What a transaction does to one table: it takes some rows away, and then adds others. */
 record TableChange(Relation.Table table, RowLog removed, RowLog added) {

@@ -1,22 +1,21 @@
 package io.tidemark.query.write;
 
-import io.tidemark.query.wire.RequestKind;
-import io.tidemark.types.RelationId;
-import java.util.ArrayList;
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.query.planning.Candidates;
 import io.tidemark.query.wire.Bindings;
+import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.query.worker.OneShard;
 import io.tidemark.storage.ShardReader;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.Vector;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**

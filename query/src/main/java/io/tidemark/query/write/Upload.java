@@ -121,8 +121,9 @@ public final class Upload {
   public synchronized void abandon() {
     if (!abandoned && number != null) {
       var _ =
-          number.thenCompose(
-              staged -> Objects.requireNonNull(shard).apply(RequestKind.DISCARD_STAGED.begin().writeLong(staged).toBytes()));
+          number.thenCompose(staged ->
+              Objects.requireNonNull(shard)
+                  .apply(RequestKind.DISCARD_STAGED.begin().writeLong(staged).toBytes()));
     }
     abandoned = true;
   }

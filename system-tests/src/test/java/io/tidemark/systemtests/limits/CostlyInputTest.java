@@ -1,34 +1,32 @@
 package io.tidemark.systemtests.limits;
 
-import org.postgresql.copy.PGCopyOutputStream;
-import org.postgresql.PGConnection;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.clients.producer.RecordMetadata;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.concurrent.Future;
-import java.util.SplittableRandom;
-import java.util.HashMap;
-import java.time.Instant;
-import java.nio.charset.StandardCharsets;
-import java.io.OutputStreamWriter;
-import java.io.Writer;
 import static io.tidemark.systemtests.limits.CostlyRows.oneOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.testkit.KafkaBroker;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,6 +34,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.PGCopyOutputStream;
 
 /**
  * Throws large values, skew, ties and mass expiry at views on small nodes. The seeds take turns to
@@ -73,7 +73,7 @@ class CostlyInputTest extends SmallClusterTest {
           "SELECT k, count(*) FROM t WHERE note ~ pattern GROUP BY k",
           "SELECT id, power(price, n) FROM t",
           "SELECT id, repeat('*', max(n)) AS bar FROM t GROUP BY id",
-          "SELECT k, string_agg(note, ',') FROM t GROUP BY k",
+          "SELECT id % 500 AS g, max(note), min(pattern) FROM t GROUP BY 1",
           "SELECT a.id, repeat('*', a.n) || b.note AS bar FROM t a JOIN t b ON a.k = b.id",
           "SELECT a.k, count(*) FROM t a JOIN t b USING (k) JOIN t c USING (k) JOIN t d USING (k) JOIN t e USING (k) GROUP BY 1",
           "SELECT a.id, b.note FROM t a JOIN t b ON a.k = b.id",
@@ -151,8 +151,9 @@ class CostlyInputTest extends SmallClusterTest {
         awaitTrue("SELECT count(*) >= 0 FROM burst");
         return;
       }
-      awaitTrue("SELECT (SELECT count(*) FROM burst) = (SELECT count(*) FROM (%s) q)"
-          .formatted(bursting.replace(", note FROM", " FROM")));
+      awaitTrue(
+          "SELECT (SELECT count(*) FROM burst) = (SELECT count(*) FROM (%s) q)"
+              .formatted(bursting.replace(", note FROM", " FROM")));
       deleteAll(input, topic, rows);
       for (String view : views) {
         assertEmptyOrStopped(view);
@@ -203,7 +204,8 @@ class CostlyInputTest extends SmallClusterTest {
   }
 
   private static void create(Input input, String topic) throws SQLException {
-    String columns = (input == Input.EVENTS ? "id int, " : "id int PRIMARY KEY, ") + CostlyRows.COLUMNS;
+    String columns =
+        (input == Input.EVENTS ? "id int, " : "id int PRIMARY KEY, ") + CostlyRows.COLUMNS;
     if (input == Input.TABLE) {
       small.run("CREATE TABLE t (%s)".formatted(columns));
       return;
@@ -261,8 +263,7 @@ class CostlyInputTest extends SmallClusterTest {
 
   private void send(String topic, int id, @Nullable String value) {
     int partition = id % PARTITIONS;
-    lastSent.put(
-        partition, producer.send(new ProducerRecord<>(topic, partition, "" + id, value)));
+    lastSent.put(partition, producer.send(new ProducerRecord<>(topic, partition, "" + id, value)));
   }
 
   private void awaitSent() throws Exception {

@@ -5,18 +5,13 @@ import static io.tidemark.systemtests.limits.Bystander.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.testkit.FreePorts;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Operators see and end the sessions of every gateway, and no client holds old rows without limit.

@@ -1,6 +1,5 @@
 package io.tidemark.worker.epochs;
 
-import java.util.stream.Stream;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
@@ -8,6 +7,7 @@ import io.tidemark.types.Stamp;
 import io.tidemark.worker.exchange.Exchange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One epoch on one worker, from its plan until it is sealed. The control loop owns its fields. */

@@ -5,8 +5,6 @@ import io.tidemark.dataflow.DataflowPlan;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.EpochPlan;
-import io.tidemark.storage.ShardWriter;
-import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,19 +1,19 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.dataflow.pipeline.RowCost;
-import io.tidemark.dataflow.Dataflow;
-import io.tidemark.query.WriteTarget;
-import io.tidemark.plan.ViewError;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.Receipts;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.ShardRequest.Write;
 import io.tidemark.protocol.ShardResponse;
 import io.tidemark.query.ShardRequests;
+import io.tidemark.query.WriteTarget;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Network;
@@ -35,8 +35,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Puts users' writes in order and into epochs. Each outcome is stored in the same shard and epoch

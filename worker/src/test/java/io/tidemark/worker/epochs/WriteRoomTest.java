@@ -1,12 +1,12 @@
 package io.tidemark.worker.epochs;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class WriteRoomTest {
