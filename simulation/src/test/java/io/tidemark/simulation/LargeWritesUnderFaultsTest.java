@@ -29,14 +29,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class LargeWritesUnderFaultsTest {
   private static final int LOADS = 8;
 
-  /** Three pieces, whose view takes some epochs. The last has a duplicate if it starts at 399. */
-  private static final String LOAD =
-      """
-      INSERT INTO loads SELECT $1, n, repeat('p', 2000) FROM (
-        SELECT * FROM generate_series(0, 199) n UNION ALL SELECT * FROM generate_series(200, 399) n
-        UNION ALL SELECT * FROM generate_series(%d, 599) n) AS numbers (n)\
-      """;
-
   private final Bank bank = new Bank();
   private final Referee referee = new Referee(bank);
   private final Set<String> confirmed = new HashSet<>();
@@ -132,7 +124,7 @@ class LargeWritesUnderFaultsTest {
     String whole = number + " 600";
     referee.allowOnly(
         session
-            .write(LOAD.formatted(doomed ? 399 : 400), number)
+            .write(insert(doomed), number)
             .whenComplete((count, failure) -> {
               if (failure == null) {
                 assertThat(doomed).isFalse();
@@ -150,6 +142,16 @@ class LargeWritesUnderFaultsTest {
     if (doomed) {
       refused.add(whole);
     }
+  }
+
+  /** Returns a load of three pieces, whose last may have a key of the second. */
+  private static String insert(boolean doomed) {
+    return """
+    INSERT INTO loads SELECT $1, n, repeat('p', 2000) FROM (
+      SELECT * FROM generate_series(0, 199) n UNION ALL SELECT * FROM generate_series(200, 399) n
+      UNION ALL SELECT * FROM generate_series(%d, 599) n) AS numbers (n)\
+    """
+        .formatted(doomed ? 399 : 400);
   }
 
   /** Reads more often while a load may be under way than once all has settled. */
