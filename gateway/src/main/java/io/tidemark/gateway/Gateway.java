@@ -70,6 +70,7 @@ public final class Gateway implements AutoCloseable {
   private final Subscriptions subscriptions;
   private final ChannelFuture listening;
   private final OpenSessions sessions = new OpenSessions();
+  private final CompletableFuture<Void> crowded = new CompletableFuture<>();
 
   private Gateway(
       Cluster cluster,
@@ -118,6 +119,7 @@ public final class Gateway implements AutoCloseable {
               subscriptions,
               background,
               validation);
+      var _ = services.rounds().pace().lastingCrowd().thenAccept(crowded::complete);
       states.put(loop, new LoopState(services, loop, epoll));
     }
     cluster.serve(sessions);
@@ -164,6 +166,11 @@ public final class Gateway implements AutoCloseable {
   /** Returns the loop on which confirmations had best arrive. */
   public EventLoop firstLoop() {
     return (EventLoop) loops.iterator().next();
+  }
+
+  /** Runs a brief action once, when a loop has first served thousands of queries a second. */
+  public void whenCrowded(Runnable action) {
+    var _ = crowded.thenRun(action);
   }
 
   public InetSocketAddress address() {

@@ -62,10 +62,15 @@ public final class Linux {
    */
   public static Runnable yielding(int niceness, Runnable body) {
     return () -> {
-      call(NICE, niceness);
+      lowerPriority(niceness);
       setTimeSlice(YIELDING_SLICE_NANOS);
       body.run();
     };
+  }
+
+  /** Adds to the calling thread's niceness. */
+  public static void lowerPriority(int niceness) {
+    call(NICE, niceness);
   }
 
   /** Returns a second descriptor for the same file or socket, or -1. */

@@ -1,11 +1,13 @@
 package io.tidemark.gateway.session;
 
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Decides whether an event loop reads its sockets as input arrives, or once in each period. The
  * latter pays when queries are many, and their clients are not waiting to send the next.
  */
 public final class Pace {
-  private static final long PERIOD_NANOS = 1_500_000;
+  private static final long PERIOD_NANOS = 2_500_000;
 
   /** Below 2,000 queries a second, a period would gather too few to be worth the delay. */
   private static final long CROWD_GAP_NANOS = 500_000;
@@ -18,6 +20,11 @@ public final class Pace {
   /** A process's loops keep one beat and so share confirmations. Other processes keep theirs. */
   private static final long BEAT_NANOS = System.nanoTime();
 
+  /** So many queries on the beat, without a break, are no passing burst. */
+  private static final int LASTING_CROWD_QUERIES = 20_000;
+
+  private final CompletableFuture<Void> lastingCrowd = new CompletableFuture<>();
+  private long crowdQueries;
   private long roundNanos;
   private long countedSinceNanos;
   private int queries;
@@ -27,6 +34,11 @@ public final class Pace {
   Pace(long nowNanos) {
     roundNanos = nowNanos;
     countedSinceNanos = nowNanos;
+  }
+
+  /** Completes, on the loop, when that has first kept the beat for a while. */
+  public CompletableFuture<Void> lastingCrowd() {
+    return lastingCrowd;
   }
 
   /** Counts a query. It takes what it returned for the session's last one. */
@@ -42,6 +54,10 @@ public final class Pace {
     long elapsedNanos = nowNanos - countedSinceNanos;
     if (queries >= QUERIES_PER_ESTIMATE || elapsedNanos > QUERIES_PER_ESTIMATE * CROWD_GAP_NANOS) {
       paced = elapsedNanos < queries * CROWD_GAP_NANOS && 2 * eagerQueries < queries;
+      crowdQueries = paced ? crowdQueries + queries : 0;
+      if (crowdQueries >= LASTING_CROWD_QUERIES) {
+        lastingCrowd.complete(null);
+      }
       queries = 0;
       eagerQueries = 0;
       countedSinceNanos = nowNanos;

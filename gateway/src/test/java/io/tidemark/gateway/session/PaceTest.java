@@ -12,7 +12,19 @@ class PaceTest {
 
   @Test
   void aCrowdIsServedOnABeat() {
-    assertThat(pauseAfter(2000, 70 * MICRO)).isBetween(1L, 1500 * MICRO);
+    assertThat(pauseAfter(2000, 70 * MICRO)).isBetween(1L, 2500 * MICRO);
+  }
+
+  @Test
+  void onlyACrowdThatStaysCountsAsLasting() {
+    pauseAfter(2000, 70 * MICRO);
+    pauseAfter(2000, 900 * MICRO);
+    pauseAfter(2000, 70 * MICRO);
+    assertThat(pace.lastingCrowd()).isNotDone();
+
+    pauseAfter(2000, 70 * MICRO);
+    pauseAfter(2000, 70 * MICRO);
+    assertThat(pace.lastingCrowd()).isDone();
   }
 
   @Test

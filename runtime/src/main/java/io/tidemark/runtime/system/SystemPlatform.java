@@ -35,6 +35,9 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   private static final int LANE_NICENESS = 5;
   private static final int BULK_NICENESS = 8;
 
+  /** A loop that needs most of a CPU would otherwise wait for the lanes' share of it. */
+  private static final int NICENESS_BESIDE_CROWD = 8;
+
   private static final int DISK_BYTES_PER_RESERVED_BYTE = 32;
 
   private static final Logger LOG = LoggerFactory.getLogger(SystemPlatform.class);
@@ -77,6 +80,7 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   private final Clock clock = new SystemClock();
   private final SecureRandom seeds = new SecureRandom();
   private final Queue<ThreadLoop> loops = new ConcurrentLinkedQueue<>();
+  private volatile int addedNiceness;
   private final Queue<Supplier<CompletableFuture<String>>> probes = new ConcurrentLinkedQueue<>();
   private final Consumer<Throwable> onHalt;
   private final DataFolder folder;
@@ -164,8 +168,16 @@ public final class SystemPlatform implements Platform, AutoCloseable {
     return newLoop(name, 0);
   }
 
+  /**
+   * Lowers the priority of heavy work further. That cannot be undone without privilege, and lets
+   * other programs take the CPUs too, so it is only for a node that serves many queries.
+   */
+  public void yieldToQueries() {
+    addedNiceness = NICENESS_BESIDE_CROWD;
+  }
+
   private Loop newLoop(String name, int niceness) {
-    var loop = new ThreadLoop(name, niceness, this::halt);
+    var loop = new ThreadLoop(name, () -> niceness == 0 ? 0 : niceness + addedNiceness, this::halt);
     loops.add(loop);
     return loop;
   }

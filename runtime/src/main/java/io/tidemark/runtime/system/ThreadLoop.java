@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** A loop on a thread of its own, which starts with the first task. Adding one takes no lock. */
 public final class ThreadLoop implements Loop, AutoCloseable {
@@ -28,18 +29,25 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private final Consumer<Throwable> onFailure;
   private final Thread thread;
   private final AtomicBoolean started = new AtomicBoolean();
+  private final IntSupplier wantedNiceness;
+  private int niceness;
   private long timersAdded;
   private volatile boolean idle;
   private volatile boolean closed;
 
   /** The first task that throws ends the thread and is reported to {@code onFailure}. */
   public ThreadLoop(String name, Consumer<Throwable> onFailure) {
-    this(name, 0, onFailure);
+    this(name, () -> 0, onFailure);
   }
 
-  /** With a positive niceness, makes a loop for heavy work, which lets other threads go first. */
-  ThreadLoop(String name, int niceness, Consumer<Throwable> onFailure) {
+  /**
+   * With a positive niceness, makes a loop for heavy work, which lets other threads go first. The
+   * niceness may rise later.
+   */
+  ThreadLoop(String name, IntSupplier wantedNiceness, Consumer<Throwable> onFailure) {
     this.onFailure = onFailure;
+    this.wantedNiceness = wantedNiceness;
+    niceness = wantedNiceness.getAsInt();
     thread =
         niceness > 0
             ? new TimeSlice.HeavyThread(
@@ -89,6 +97,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
         if (task == null) {
           sleep(nanosToNextTimer);
         } else {
+          followNiceness();
           task.run();
           TimeSlice.check();
         }
@@ -96,6 +105,14 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     } catch (Throwable failure) {
       closed = true;
       onFailure.accept(failure);
+    }
+  }
+
+  private void followNiceness() {
+    int wanted = wantedNiceness.getAsInt();
+    if (wanted > niceness) {
+      Linux.lowerPriority(wanted - niceness);
+      niceness = wanted;
     }
   }
 

@@ -90,6 +90,7 @@ public final class Node implements AutoCloseable {
                   config.credentials() == null ? null : config.credentials().security(),
                   StandardConnectors::validate));
       gateway.ifPresent(sql -> platform.network().readOn(Channel.CONFIRMED, sql.firstLoop()));
+      gateway.ifPresent(sql -> sql.whenCrowded(platform::yieldToQueries));
       HttpPort.Sql sql =
           client
               .map(cluster -> new HttpPort.Sql(config.name(), cluster, config.sqlAddress()))
