@@ -19,6 +19,9 @@ import java.util.stream.Stream;
  * added up before they are copied, and what is too much for one epoch waits in a {@link Backlog}.
  */
 public final class Expansion {
+  /** More goes through the backlog, so that it can stop when its time is up. */
+  private static final long MAX_BYTES_AT_ONCE = 1 << 20;
+
   private final Changes changes;
   private final Backlog backlog;
   private final Allowance allowance;
@@ -53,14 +56,13 @@ public final class Expansion {
     backlog.load(state);
     changes.load(input);
     allowance.countInput(Allowance.bytesOf(changes.rows()));
-    if (backlog.isEmpty() && allowance.tryPay(outputBytes())) {
+    if (backlog.isEmpty() && outputBytes() <= MAX_BYTES_AT_ONCE && allowance.covers(outputBytes())) {
       expand(output);
       return false;
     }
     backlog.add(0, changes, state);
     while (!backlog.isEmpty() && allowance.isLeft()) {
       changes.load(backlog.peek(state).changes());
-      allowance.pay(outputBytes());
       expand(output);
       backlog.remove(state);
     }
@@ -88,6 +90,7 @@ public final class Expansion {
     if (count > 0) {
       send(count, output);
     }
+    allowance.pay(outputBytes());
   }
 
   private void send(int count, Consumer<Batch> output) {

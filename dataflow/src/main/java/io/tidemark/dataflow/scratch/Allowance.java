@@ -66,6 +66,11 @@ public final class Allowance {
     return freeBytes > 0 || (available() > 0 && budget.hasTime(view, turnNanos));
   }
 
+  /** Tells whether so many bytes are available, and there is time for them. */
+  public boolean covers(long bytes) {
+    return bytes <= freeBytes || (bytes <= available() && budget.hasTime(view, turnNanos));
+  }
+
   public boolean tryPay(long bytes) {
     long excess = Math.max(0, bytes - freeBytes);
     boolean covered = excess == 0 || (excess <= turnBytes && budget.trySpend(view, excess));
