@@ -1,4 +1,5 @@
 package io.tidemark.dataflow;
+import org.jspecify.annotations.Nullable;
 
 import io.tidemark.dataflow.graph.Schedule;
 import io.tidemark.dataflow.lane.Lane;
@@ -24,11 +25,11 @@ public final class DataflowPlan {
   private final int shardCount;
   private final MemoryLimits limits;
 
-  DataflowPlan(Catalog catalog, int shardCount, MemoryLimits limits) {
+  DataflowPlan(Catalog catalog, int shardCount, MemoryLimits limits, @Nullable DataflowPlan earlier) {
     this.limits = limits;
     this.catalog = catalog;
-    this.schedule = new Schedule(catalog, shardCount);
-    this.index = new TaskIndex(schedule, shardCount);
+    this.schedule = new Schedule(catalog, shardCount, earlier == null ? null : earlier.schedule);
+    this.index = new TaskIndex(schedule, shardCount, earlier == null ? null : earlier.index);
     this.shardCount = shardCount;
   }
 
@@ -38,12 +39,16 @@ public final class DataflowPlan {
    * @throws SqlException if a view's plan cannot be kept up to date
    */
   public static DataflowPlan of(Catalog catalog, int shardCount) {
-    return of(catalog, shardCount, () -> 0);
+    return of(catalog, shardCount, () -> 0, null);
   }
 
-  /** Plans all views, whose bursts of output are paced by a clock. */
-  public static DataflowPlan of(Catalog catalog, int shardCount, LongSupplier clockNanos) {
-    return new DataflowPlan(catalog, shardCount, MemoryLimits.ofThisProcess(clockNanos));
+  /**
+   * Plans all views, whose bursts of output are paced by a clock.
+   *
+   * @param earlier the plan of the epoch before, whose views then cost next to nothing to plan again
+   */
+  public static DataflowPlan of(Catalog catalog, int shardCount, LongSupplier clockNanos, @Nullable DataflowPlan earlier) {
+    return new DataflowPlan(catalog, shardCount, MemoryLimits.ofThisProcess(clockNanos), earlier);
   }
 
   /** Returns the number of the last stage, which is at least 1. */

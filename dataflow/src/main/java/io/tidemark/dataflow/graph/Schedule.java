@@ -1,4 +1,5 @@
 package io.tidemark.dataflow.graph;
+import org.jspecify.annotations.Nullable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -59,10 +60,19 @@ public final class Schedule {
   private final Map<Integer, List<Route>> routesByProducer = new HashMap<>();
   private final Map<Edge.Origin, List<Route>> routesByOrigin = new HashMap<>();
   private final NavigableMap<Integer, List<Task>> tasksByStage;
+  private final ViewGraphs graphs;
   private int channelCount;
 
   public Schedule(Catalog catalog, int shardCount) {
-    ViewGraphs graphs = new ViewGraphs(catalog, shardCount);
+    this(catalog, shardCount, null);
+  }
+
+  /** Makes a schedule that compiles only the views that differ from an earlier one's. */
+  public Schedule(Catalog catalog, int shardCount, @Nullable Schedule earlier) {
+    graphs = new ViewGraphs(catalog, shardCount);
+    if (earlier != null) {
+      graphs.reuse(earlier.graphs);
+    }
     catalog
         .relations()
         .filter(relation -> !catalog.suspended().containsKey(relation.id()))
@@ -138,6 +148,11 @@ public final class Schedule {
   /** Returns the routes from an origin whose rows no node makes. */
   public List<Route> routesFrom(Edge.Origin origin) {
     return routesByOrigin.getOrDefault(origin, List.of());
+  }
+
+  /** Returns whether the earlier schedule had this task too, in the same stage. */
+  public boolean isUnchanged(Task task) {
+    return graphs.isReused(task.view());
   }
 
   public int channelCount() {

@@ -1,4 +1,6 @@
 package io.tidemark.dataflow.graph;
+import java.util.HashSet;
+import java.util.Set;
 
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Catalog;
@@ -21,6 +23,7 @@ public final class ViewGraphs {
   private final Catalog catalog;
   private final int shardCount;
   private final Map<RelationId, ViewGraph> compiled = new HashMap<>();
+  private final Set<RelationId> reused = new HashSet<>();
 
   /** Compiles for any number of shards, which is enough to learn what views store. */
   public ViewGraphs(Catalog catalog) {
@@ -30,6 +33,27 @@ public final class ViewGraphs {
   ViewGraphs(Catalog catalog, int shardCount) {
     this.shardCount = shardCount;
     this.catalog = catalog;
+  }
+
+  /** Takes over the graphs of the users' views that an earlier catalog has in just the same way. */
+  void reuse(ViewGraphs earlier) {
+    Set<RelationId> unchanged = new HashSet<>();
+    for (Relation relation : catalog.userRelations()) {
+      if (!relation.building()
+          && earlier.catalog.find(relation.id()).filter(relation::equals).isPresent()
+          && (!(relation instanceof Relation.View view) || unchanged.containsAll(view.reads()))) {
+        unchanged.add(relation.id());
+        ViewGraph graph = earlier.compiled.get(relation.id());
+        if (graph != null) {
+          compiled.put(relation.id(), graph);
+          reused.add(relation.id());
+        }
+      }
+    }
+  }
+
+  boolean isReused(RelationId view) {
+    return reused.contains(view);
   }
 
   /**

@@ -29,6 +29,11 @@ public final class TaskIndex {
   /** By stage and shard. */
   private final AtomicReferenceArray<@Nullable Visit> visits;
 
+  /** Those of the plan before this one, and the tasks that it lacked. */
+  private final AtomicReferenceArray<@Nullable Visit> earlierVisits;
+
+  private final BitSet changed = new BitSet();
+
   private volatile @Nullable Backfilling backfilling;
   private final Map<RelationId, RowCost> costs = new ConcurrentHashMap<>();
 
@@ -37,7 +42,7 @@ public final class TaskIndex {
 
   private record Backfilling(Dataflow.EpochContext epoch, BitSet tasks) {}
 
-  public TaskIndex(Schedule schedule, int shardCount) {
+  public TaskIndex(Schedule schedule, int shardCount, @Nullable TaskIndex earlier) {
     this.schedule = schedule;
     this.shardCount = shardCount;
     int stages = schedule.lastStage() + 1;
@@ -45,6 +50,8 @@ public final class TaskIndex {
     inStage = Stream.generate(BitSet::new).limit(stages).toArray(BitSet[]::new);
     restless = Stream.generate(BitSet::new).limit(stages).toArray(BitSet[]::new);
     visits = new AtomicReferenceArray<>(stages * shardCount);
+    earlierVisits = earlier == null ? new AtomicReferenceArray<>(0) : earlier.visits;
+    schedule.tasks().forEach(task -> changed.set(task.number(), !schedule.isUnchanged(task)));
     int end = taskByChannel.length;
     for (Schedule.Task task : schedule.tasks().reversed()) {
       inStage[task.stage()].set(task.number());
@@ -76,10 +83,14 @@ public final class TaskIndex {
 
   /**
    * Adds the tasks that need a look although no rows have come for them. That is all, unless this
-   * plan ran the shard in the epoch before: another leader or catalog may have left any with work.
+   * node ran the shard in the epoch before: another leader may have left any with work.
    */
   void addPending(int stage, int shard, Dataflow.EpochContext epoch, BitSet tasks) {
     Visit last = visits.get(stage * shardCount + shard);
+    if (last == null && wasLeftIdle(stage * shardCount + shard, epoch)) {
+      tasks.or(changed);
+      last = new Visit(epoch.number() - 1, new BitSet(0));
+    }
     if (last == null || last.epoch + 1 != epoch.number()) {
       tasks.or(inStage[stage]);
     } else {
@@ -88,6 +99,11 @@ public final class TaskIndex {
       tasks.or(restless[stage]);
       tasks.or(last.unfinished);
     }
+  }
+
+  private boolean wasLeftIdle(int place, Dataflow.EpochContext epoch) {
+    Visit last = place < earlierVisits.length() ? earlierVisits.get(place) : null;
+    return last != null && last.epoch + 1 == epoch.number() && last.unfinished.isEmpty();
   }
 
   /** Notes a run. The set must not change afterwards. */

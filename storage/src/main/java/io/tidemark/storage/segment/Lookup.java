@@ -1,4 +1,5 @@
 package io.tidemark.storage.segment;
+import org.jspecify.annotations.Nullable;
 
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.table.Key;
@@ -46,17 +47,12 @@ public record Lookup(Stack stack, TableId table, long epoch, boolean mayBlock) {
         int known = count;
         segment.file.expectReads(() -> rangesOf(index, entries, known));
       }
-      BlockReader blocks = new BlockReader(segment, mayBlock);
+      Finder finder = new Finder(new BlockReader(segment, mayBlock), index, table);
       int left = 0;
       for (int i = 0; i < count; i++) {
-        if (entries[i] == NO_ENTRY
-            || !read(
-                blocks,
-                index,
-                entries[i],
-                key.set(keys, wanted[i]),
-                values,
-                firstValue + wanted[i])) {
+        Records found =
+            entries[i] == NO_ENTRY ? null : finder.find(entries[i], key.set(keys, wanted[i]));
+        if (found == null || !read(found, values, firstValue + wanted[i])) {
           hashes[left] = hashes[i];
           wanted[left++] = wanted[i];
         }
@@ -80,23 +76,50 @@ public record Lookup(Stack stack, TableId table, long epoch, boolean mayBlock) {
     return Arrays.copyOf(ranges, size);
   }
 
-  /** Tells whether this segment settles the key's value. */
-  private boolean read(
-      BlockReader blocks, PartIndex index, int entry, Key key, BytesVector values, int row) {
-    long start = index.position(entry);
-    long end = index.position(entry + 1);
-    Records records = new Records(blocks.seek(start, end, end - start), Directory.NOTHING_OLDER);
-    while (records.next()) {
-      if (key.matches(records.data, records.keyAt, records.keyLength)) {
-        int length = records.find(epoch);
-        if (length == Row.DELETED) {
-          values.setNull(row);
-        } else if (length != RecordWriter.OLDER) {
-          values.set(row, records.data, records.valueAt, length);
-        }
-        return length != RecordWriter.OLDER;
-      }
+  /** Tells whether a key's record settles its value. */
+  private boolean read(Records record, BytesVector values, int row) {
+    int length = record.find(epoch);
+    if (length == Row.DELETED) {
+      values.setNull(row);
+    } else if (length != RecordWriter.OLDER) {
+      values.set(row, record.data, record.valueAt, length);
     }
-    return false;
+    return length != RecordWriter.OLDER;
+  }
+
+  /** Finds records in one segment. Keys that come in order cost one walk through each block. */
+  private static final class Finder {
+    private final BlockReader blocks;
+    private final PartIndex index;
+    private final boolean ordered;
+    private final Key lastKey;
+    private @Nullable Records last;
+    private int lastEntry;
+
+    Finder(BlockReader blocks, PartIndex index, TableId table) {
+      this.blocks = blocks;
+      this.index = index;
+      ordered = table.ordered();
+      lastKey = Key.of(table);
+    }
+
+    /** Returns records that stand at the key's, or null. */
+    @Nullable Records find(int entry, Key key) {
+      Records records = last;
+      if (records == null
+          || !ordered
+          || entry != lastEntry
+          || key.compareBytes(records.point(lastKey)) <= 0) {
+        long start = index.position(entry);
+        long end = index.position(entry + 1);
+        records = new Records(blocks.seek(start, end, end - start), Directory.NOTHING_OLDER);
+      }
+      last = null;
+      lastEntry = entry;
+      while (last == null && records.next()) {
+        last = key.matches(records.data, records.keyAt, records.keyLength) ? records : null;
+      }
+      return last;
+    }
   }
 }

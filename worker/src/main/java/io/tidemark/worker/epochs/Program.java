@@ -20,9 +20,9 @@ final class Program {
   private final @Nullable Dataflow[] forSources;
   private final @Nullable Dataflow[] forStages;
 
-  Program(Catalog catalog, int shards, int lanes, LongSupplier clockNanos) {
+  Program(Catalog catalog, int shards, int lanes, LongSupplier clockNanos, @Nullable Program earlier) {
     this.catalog = catalog;
-    this.plan = DataflowPlan.of(catalog, shards, clockNanos);
+    this.plan = DataflowPlan.of(catalog, shards, clockNanos, earlier == null ? null : earlier.plan);
     this.forSources = new Dataflow[lanes];
     this.forStages = new Dataflow[lanes];
   }

@@ -52,7 +52,7 @@ public final class Rehearsal {
   public void start(EpochPlan plan) {
     loop.execute(() ->
         attempt(() -> {
-          Program program = new Program(requireNonNull(plan.catalog()), 1, 1, () -> 0);
+          Program program = new Program(requireNonNull(plan.catalog()), 1, 1, () -> 0, null);
           intake.open(plan, program.catalog(), program.plan()::columnsRead, _ -> true);
           step(
               program,
