@@ -1,5 +1,4 @@
 package io.tidemark.dataflow;
-import org.jspecify.annotations.Nullable;
 
 import io.tidemark.dataflow.graph.Schedule;
 import io.tidemark.dataflow.lane.Lane;
@@ -12,6 +11,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the views of one catalog run. It is shared by threads, and every node that makes it from the
@@ -25,7 +25,8 @@ public final class DataflowPlan {
   private final int shardCount;
   private final MemoryLimits limits;
 
-  DataflowPlan(Catalog catalog, int shardCount, MemoryLimits limits, @Nullable DataflowPlan earlier) {
+  DataflowPlan(
+      Catalog catalog, int shardCount, MemoryLimits limits, @Nullable DataflowPlan earlier) {
     this.limits = limits;
     this.catalog = catalog;
     this.schedule = new Schedule(catalog, shardCount, earlier == null ? null : earlier.schedule);
@@ -45,9 +46,11 @@ public final class DataflowPlan {
   /**
    * Plans all views, whose bursts of output are paced by a clock.
    *
-   * @param earlier the plan of the epoch before, whose views then cost next to nothing to plan again
+   * @param earlier the plan of the epoch before, whose views then cost next to nothing to plan
+   *     again
    */
-  public static DataflowPlan of(Catalog catalog, int shardCount, LongSupplier clockNanos, @Nullable DataflowPlan earlier) {
+  public static DataflowPlan of(
+      Catalog catalog, int shardCount, LongSupplier clockNanos, @Nullable DataflowPlan earlier) {
     return new DataflowPlan(catalog, shardCount, MemoryLimits.ofThisProcess(clockNanos), earlier);
   }
 

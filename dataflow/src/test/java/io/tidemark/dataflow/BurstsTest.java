@@ -207,6 +207,17 @@ class BurstsTest {
   }
 
   @Test
+  void aBacklogIsWorkedOffAlthoughOtherViewsComeAndGo() {
+    view("SELECT count(*) FROM t a JOIN t b ON a.k = b.k WHERE a.id < b.id");
+    engine.insert("t", rows(0, 200, _ -> "1,0,NULL")).step();
+    engine.step();
+    assertBehind();
+    engine.create("CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM e").step();
+    engine.drop("other").step();
+    assertRight();
+  }
+
+  @Test
   void aBacklogThatLastsHoldsItsSources() {
 
     engine.insert("e", rows(0, 300, _ -> "1,0,2027-01-01")).commit();

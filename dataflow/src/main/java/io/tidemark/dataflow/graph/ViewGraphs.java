@@ -1,6 +1,4 @@
 package io.tidemark.dataflow.graph;
-import java.util.HashSet;
-import java.util.Set;
 
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Catalog;
@@ -13,8 +11,10 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -56,7 +56,9 @@ public final class Expansion {
     backlog.load(state);
     changes.load(input);
     allowance.countInput(Allowance.bytesOf(changes.rows()));
-    if (backlog.isEmpty() && outputBytes() <= MAX_BYTES_AT_ONCE && allowance.covers(outputBytes())) {
+    if (backlog.isEmpty()
+        && outputBytes() <= MAX_BYTES_AT_ONCE
+        && allowance.covers(outputBytes())) {
       expand(output);
       return false;
     }

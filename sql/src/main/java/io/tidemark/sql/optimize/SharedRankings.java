@@ -1,5 +1,6 @@
 package io.tidemark.sql.optimize;
 
+import com.google.common.collect.Streams;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel;
@@ -9,7 +10,9 @@ import io.tidemark.sql.logical.Node;
 import io.tidemark.sql.logical.Nodes;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -24,6 +27,9 @@ final class SharedRankings {
 
   private final List<Expr> conditions = new ArrayList<>();
   private final ColumnIds ids;
+
+  /** Each ranking may have a column of its own for the same expression. */
+  private final Map<ColumnRef, Expr> definitions = new HashMap<>();
 
   private SharedRankings(ColumnIds ids) {
     this.ids = ids;
@@ -56,8 +62,10 @@ final class SharedRankings {
       case Node.Rank rank when !isBounded(rank) && rank.offset() == 0 && take(rank) ->
           collect(rank.input());
       case Node.Extend extend
-          when !readsPlace(extend.input(), Exprs.columns(extend.definitions().values())) ->
-          new Node.Extend(collect(extend.input()), extend.definitions());
+          when !readsPlace(extend.input(), Exprs.columns(extend.definitions().values())) -> {
+        definitions.putAll(extend.definitions());
+        yield new Node.Extend(collect(extend.input()), extend.definitions());
+      }
       case Node.Filter filter
           when filter.input() instanceof Node.Rank rank
               && !isBounded(rank)
@@ -123,15 +131,30 @@ final class SharedRankings {
   }
 
   /** Tells whether the picker keeps, with a row, all that come before it in the other ranking. */
-  private static boolean follows(Node.Rank other, Node.Rank picker) {
-    return other.partition().containsAll(picker.partition())
+  private boolean follows(Node.Rank other, Node.Rank picker) {
+    return valuesOf(other.partition()).containsAll(valuesOf(picker.partition()))
         && (startsWith(picker.order(), other.order())
             || (picker.ranking() != Rel.Ranking.ROW_NUMBER
                 && startsWith(other.order(), picker.order())));
   }
 
-  private static boolean startsWith(List<Node.Order> order, List<Node.Order> start) {
-    return order.size() >= start.size() && order.subList(0, start.size()).equals(start);
+  private boolean startsWith(List<Node.Order> order, List<Node.Order> start) {
+    return order.size() >= start.size()
+        && Streams.zip(order.stream(), start.stream(), this::sortsAlike).allMatch(alike -> alike);
+  }
+
+  private boolean sortsAlike(Node.Order one, Node.Order other) {
+    return valueOf(one.column()).equals(valueOf(other.column()))
+        && one.descending() == other.descending()
+        && one.nullsFirst() == other.nullsFirst();
+  }
+
+  private List<Expr> valuesOf(List<ColumnRef> columns) {
+    return columns.stream().map(this::valueOf).toList();
+  }
+
+  private Expr valueOf(ColumnRef column) {
+    return definitions.getOrDefault(column, column);
   }
 
   private Node plan(Node.Rank picker, Node rows) {

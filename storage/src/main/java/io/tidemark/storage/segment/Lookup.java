@@ -1,11 +1,11 @@
 package io.tidemark.storage.segment;
-import org.jspecify.annotations.Nullable;
 
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.table.Key;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.BytesVector;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds keys of one table in a stack, as one epoch sees them.

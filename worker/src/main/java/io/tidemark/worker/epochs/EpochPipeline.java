@@ -257,7 +257,12 @@ public final class EpochPipeline {
     return catalog == null
             || (open != null && open.program.catalog().version() == catalog.version())
         ? requireNonNull(open).program
-        : new Program(catalog, shards, pumps.size(), context.clock()::nanos, open == null ? null : open.program);
+        : new Program(
+            catalog,
+            shards,
+            pumps.size(),
+            context.clock()::nanos,
+            open == null ? null : open.program);
   }
 
   /** Returns whether the former leaders' last deltas have been applied here. */

@@ -20,7 +20,8 @@ final class Program {
   private final @Nullable Dataflow[] forSources;
   private final @Nullable Dataflow[] forStages;
 
-  Program(Catalog catalog, int shards, int lanes, LongSupplier clockNanos, @Nullable Program earlier) {
+  Program(
+      Catalog catalog, int shards, int lanes, LongSupplier clockNanos, @Nullable Program earlier) {
     this.catalog = catalog;
     this.plan = DataflowPlan.of(catalog, shards, clockNanos, earlier == null ? null : earlier.plan);
     this.forSources = new Dataflow[lanes];
