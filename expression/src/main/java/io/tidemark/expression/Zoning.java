@@ -66,16 +66,19 @@ public final class Zoning {
   /** Returns a resolved call as it is meant in the zone. */
   public static Expr.Call call(Expr.Call call, Zone zone) {
     List<Expr> arguments = call.arguments();
+    if (!zone.isUtc() && call.function().equals("to_timestamp") && arguments.size() == 2) {
+      return withZone(call.function() + IN_ZONE, call, zone);
+    }
     if (zone.isUtc() || arguments.stream().noneMatch(value -> hasInstants(value.type()))) {
       return call;
     }
     String name = call.function();
     return switch (name) {
       case "date_trunc" -> arguments.size() == 2 ? withZone(name, call, zone) : call;
-      case "extract", "date_part", "to_char" -> withZone(name + IN_ZONE, call, zone);
+      case "extract", "date_part", "to_char", "(series)" -> withZone(name + IN_ZONE, call, zone);
       case "+", "-" -> call.type().equals(TIMESTAMPTZ) ? shift(call, zone) : call;
       case "age" -> call(name, Expr.map(arguments, value -> cast(value, TIMESTAMP, zone)));
-      case "concat", "concat_ws" ->
+      case "concat", "concat_ws", "format" ->
           call(name, Expr.map(arguments, value -> cast(value, TEXT, zone)));
       case "to_json",
           "to_jsonb",

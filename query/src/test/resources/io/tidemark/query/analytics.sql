@@ -58,3 +58,56 @@ select percentile_cont(1.5) within group (order by k) from m
 select percentile_cont(0.5) within group (order by g) from m
 select percentile_cont(f) within group (order by k) from m
 select percentile_cont(0.5) within group (order by k) over () from m
+
+select to_timestamp('2027-03-04 05:06:07.089', 'YYYY-MM-DD HH24:MI:SS.MS'), to_timestamp('20270304050607', 'YYYYMMDDHH24MISS'), to_timestamp('2027-03-04 05:06:07.000012', 'yyyy-mm-dd hh24:mi:ss.us')
+select to_timestamp('2027-03-04T05:06:07Z', 'YYYY-MM-DD"T"HH24:MI:SS"Z"'), to_timestamp('2027-03-04 05:06 -03:30', 'YYYY-MM-DD HH24:MI TZH:TZM'), to_timestamp('2027-03-04 05:06:07+02', 'YYYY-MM-DD HH24:MI:SSTZH')
+select to_timestamp('4 march 27 12:30 am', 'DD Month YY HH12:MI AM'), to_timestamp('Thu, 4th MAR 99 1:2 PM', 'Dy, DDth Mon YY HH:MI PM'), to_timestamp('1.5', 'SS.US'), to_timestamp('', 'YYYY')
+select to_timestamp('  2027    JUN', 'YYYY MON'), to_timestamp('2027/6/1', 'YYYY-MM-DD HH24:MI'), to_timestamp('2027JUN', 'YYYY///MON'), to_timestamp('2027-06-01 junk', 'YYYY-MM-DD'), to_timestamp('2027y6m', 'YYYY"y"FMMM"m"')
+select to_date('2027-03-04', 'YYYY-MM-DD'), to_date('04/03/2027', 'DD/MM/YYYY'), to_date('2027-60', 'YYYY-DDD'), to_date('2027-09-4', 'IYYY-IW-ID'), to_date('202701', 'IYYYIW'), to_date('44 BC', 'YYYY BC'), to_date('2027-2', 'YYYY-Q'), to_date(null, 'YYYY')
+select id, to_timestamp(to_char(ts, 'DD Mon YYYY HH12:MI:SS PM'), 'DD Mon YYYY HH12:MI:SS PM') = ts, to_date(to_char(d, 'YYMMDD'), 'YYMMDD') from m
+select to_date('2027-02-30', 'YYYY-MM-DD')
+select to_date('2027-13-01', 'YYYY-MM-DD')
+select to_date('2027-xx', 'YYYY-MM')
+select to_date('20271', 'YYYYMMDD')
+select to_date('2027 Foo', 'YYYY Mon')
+select to_date('2027 2028', 'YYYY YYYY')
+select to_date('2027 3 4', 'YYYY IW DD')
+select to_date('99999999999', 'YYYY')
+select to_timestamp('13:00', 'HH:MI')
+select to_timestamp('24:00', 'HH24:MI')
+select to_timestamp('1:61', 'HH24:MI')
+select to_timestamp('2027/JUN', 'YYYYMON')
+select to_timestamp('1 +16', 'HH24 TZH')
+
+select format('%s|%5s|%-5s|%%|%I|%I|%L|%L|%s', 1.50, 'é', true, 'user', 'a "b"', 'it''s \', null, null), format('%2$s %1$s %s', 'a', 'b'), format('%*s|%*s', 3, 'a', -3, 'b'), format(null), format('plain')
+select format('%s at %s: %L', g, ts, array[k, id]) from m
+select format('%s %s', 1)
+select format('%d', 1)
+select format('%I', null)
+select format('100%')
+select quote_ident('a'), quote_ident('A'), quote_ident('table'), quote_ident('name'), quote_ident(''), quote_literal('a''b'), quote_literal(42), quote_nullable(null), quote_nullable(true)
+select parse_ident('a.B'), parse_ident(' "A.""b" . é$1 '), parse_ident('f.g(x)', false), (parse_ident('public."T"'))[2]
+select parse_ident('a.')
+select parse_ident('1a')
+select parse_ident('a b')
+select parse_ident('""')
+select string_to_array('a,b,,c', ','), string_to_array('', ','), string_to_array('ab', ''), string_to_array('aé', null), string_to_array('a--*--b', '--', '*'), string_to_array(null, ','), array_lower(array[1], 1), array_lower('{}'::int[], 1)
+
+select count(*), sum(n), min(n), max(n) from generate_series(-5, 300000, 7) n
+select count(*), sum(n) from generate_series(2147483647, 2147000000, -3) n
+select count(*), max(n) from generate_series(9223372036854770000, 9223372036854775807) n
+select generate_series(9223372036854775805, 9223372036854775807, 2), generate_series(1.5, 3)
+select id, n from m, generate_series(id, k) n
+select id, n from m left join lateral generate_series(k, id, -2) n on true
+select * from generate_series(1, null) n
+select * from generate_series(1, (select max(k) from m), 3) with ordinality
+select * from generate_series(1, 5000, 0)
+select * from generate_series(timestamp '2027-01-31', '2027-06-01', '1 month') t
+select * from generate_series(date '2027-01-01', date '2027-01-03', interval '12 hours') t
+select * from generate_series('2027-01-03'::timestamptz, '2027-01-01', '-1 day') t(day)
+select t, count(id) from generate_series((select date_trunc('day', min(ts)) from m), (select max(ts) from m), '1 day') t left join m on date_trunc('day', ts) = t group by t
+select generate_series(min(d), max(d), interval '1 week')::date as week from m
+select * from generate_series(timestamp '2027-01-01', '2027-01-02', '0')
+select * from generate_series('a'::text, 'b')
+select s[i] from generate_series(1, 2) i, string_to_array('a,b', ',') s
+select id, part from m, upper(g) part

@@ -132,7 +132,7 @@ public record RowCost(long fixedBytes, long copies) {
                       0));
       case "replace", "regexp_replace" -> grown(all, lengthOf(arguments.get(2)));
       case "array_to_string" -> grown(all, lengthOf(arguments.get(1)));
-      case "format", "generate_series" -> grown(all, MAX_BYTES);
+      case "format", "(series)", "(series) in zone" -> grown(all, MAX_BYTES);
       default -> all;
     };
   }

@@ -57,6 +57,13 @@ final class ArrayFunctions {
         (types, _) -> Overload.byRow(types, types.getFirst(), ArrayFunctions::leftOfEach));
     add(
         registry,
+        "array_lower",
+        List.of(INTEGER),
+        (types, _) ->
+            Overload.byRow(
+                types, INTEGER, a -> (a.integer(1) == 1 && a.array(0).size > 0) ? 1 : null));
+    add(
+        registry,
         "array_to_string",
         List.of(TEXT),
         (types, element) -> Overload.byRow(types, TEXT, a -> join(element, a)));

@@ -21,14 +21,14 @@ public final class Library {
       Set.of(
           """
           array_agg clock_timestamp
-          convert_from convert_to decode encode format gen_random_uuid generate_series
+          convert_from convert_to decode encode gen_random_uuid generate_series
           justify_days justify_hours justify_interval make_interval
-          make_time make_timestamp make_timestamptz nextval overlay pg_sleep quote_ident quote_literal random
+          make_time make_timestamp make_timestamptz nextval overlay pg_sleep random
           regexp_match regexp_matches regexp_split_to_array row_to_json string_agg
-          string_to_array timeofday to_date to_number width_bucket
-          acosd acosh array_dims array_fill array_lower array_ndims array_positions array_replace asind asinh atand atanh
+          timeofday to_number width_bucket
+          acosd acosh array_dims array_fill array_ndims array_positions array_replace asind asinh atand atanh
           bit_count bit_length cosd cosh cot factorial gcd get_bit get_byte isfinite lcm min_scale normalize num_nonnulls
-          num_nulls quote_nullable regexp_count regexp_instr regexp_like regexp_substr sha224 sha256 sha384 sha512 sind sinh
+          num_nulls regexp_count regexp_instr regexp_like regexp_substr sha224 sha256 sha384 sha512 sind sinh
           statement_timestamp tand tanh to_ascii transaction_timestamp trim_scale unistr << >>
           @? @@ jsonb_insert jsonb_pretty jsonb_path_exists jsonb_path_match jsonb_path_query jsonb_path_query_array
           jsonb_path_query_first jsonb_populate_record jsonb_populate_recordset json_populate_record json_object jsonb_object\
@@ -60,6 +60,9 @@ public final class Library {
     Like.register(REGISTRY);
     RegularExpressions.register(REGISTRY);
     CatalogFunctions.register(REGISTRY);
+    TimeReader.register(REGISTRY);
+    Quoting.register(REGISTRY);
+    Sequences.register(REGISTRY);
   }
 
   private Library() {}

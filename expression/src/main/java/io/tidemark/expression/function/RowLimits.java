@@ -38,6 +38,11 @@ public enum RowLimits {
     }
   }
 
+  /** Returns whether a row may make so many values of a fixed size out of nothing. */
+  boolean allowsArray(long elements) {
+    return elements * Long.BYTES <= freeBytes;
+  }
+
   /** Returns how many comparisons of two bytes a search in arguments of so many bytes may take. */
   long steps(long inputBytes) {
     return freeSteps + STEPS_PER_INPUT_BYTE * inputBytes;

@@ -31,9 +31,6 @@ final class TimeFunctions {
         DATE,
         a -> date((int) a.integer(0), (int) a.integer(1), (int) a.integer(2)));
     registry.add("to_timestamp", List.of(DOUBLE), TIMESTAMPTZ, a -> fromSeconds(a.real(0)));
-    registry.add(
-        "to_timestamp",
-        Overload.refused("to_timestamp with a format", List.of(SqlType.TEXT, SqlType.TEXT)));
     for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
       registry.add("age", List.of(type, type), INTERVAL, a -> age(a.integer(0), a.integer(1)));
       registry.add("age", Overload.refused("age with one argument", List.of(type)));

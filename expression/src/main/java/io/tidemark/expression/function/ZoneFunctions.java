@@ -59,6 +59,20 @@ final class ZoneFunctions {
         2,
         TIMESTAMPTZ,
         zone -> Arguments.longKernel(a -> TimeArithmetic.shift(a.integer(0), a.interval(1), zone)));
+    add(
+        registry,
+        "to_timestamp" + Zoning.IN_ZONE,
+        List.of(TEXT, TEXT, TEXT),
+        2,
+        TIMESTAMPTZ,
+        TimeReader::inZone);
+    add(
+        registry,
+        Sequences.SERIES + Zoning.IN_ZONE,
+        List.of(TIMESTAMPTZ, TIMESTAMPTZ, INTERVAL, TEXT),
+        3,
+        SqlType.arrayOf(TIMESTAMPTZ),
+        Sequences::inZone);
     for (SqlType element : List.of(TEXT, DATE, TIMESTAMP, TIMESTAMPTZ)) {
       for (SqlType to : List.of(element, SqlType.arrayOf(element))) {
         registry.addGeneric(
@@ -122,7 +136,7 @@ final class ZoneFunctions {
   }
 
   /** Gives each run of rows that name one zone to that zone's kernel, and keeps the last kernel. */
-  private static final class ByZone implements Kernel {
+  private static final class ByZone implements Kernel.Limited {
     private final int zoneArgument;
     private final Function<Zone, Kernel> kernels;
     private String name = Zone.UTC.name();
@@ -135,7 +149,7 @@ final class ZoneFunctions {
     }
 
     @Override
-    public void apply(Vector[] arguments, int[] rows, int count, Vector result) {
+    public void apply(Vector[] arguments, int[] rows, int count, Vector result, RowLimits limits) {
       BytesVector names = (BytesVector) arguments[zoneArgument];
       int from = 0;
       while (from < count) {
@@ -153,7 +167,11 @@ final class ZoneFunctions {
           name = wanted;
         }
         kernel.apply(
-            arguments, from == 0 ? rows : Arrays.copyOfRange(rows, from, to), to - from, result);
+            arguments,
+            from == 0 ? rows : Arrays.copyOfRange(rows, from, to),
+            to - from,
+            result,
+            limits);
         from = to;
       }
     }

@@ -12,6 +12,7 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.WireType;
 import io.tidemark.types.text.TextFormat;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ public final class CatalogRows {
   /** The id of the function that reads arrays, by which drivers recognise them. */
   public static final int ARRAY_IN = 750;
 
+  private static final int BUILT_IN_ROLE = 10;
   private static final int FIRST_ROLE = 14000;
   private static final int HEAP = 2;
   private static final int BTREE = 403;
@@ -54,8 +56,16 @@ public final class CatalogRows {
     CatalogRows rows = new CatalogRows(table);
     rows.fill(
         ClassEntry.allOf(catalog).stream().filter(entry -> relations.test(entry.table())).toList(),
-        catalog.users().stream().filter(users).toList());
+        catalog.users().stream().filter(users).toList(),
+        catalog);
     return new Batch(rows.vectors, rows.vectors[0].size);
+  }
+
+  /** Returns the users' names by their ids. */
+  public static Map<Integer, String> roles(Catalog catalog) {
+    Map<Integer, String> roles = new LinkedHashMap<>(Map.of(BUILT_IN_ROLE, User.BUILT_IN));
+    catalog.users().forEach(user -> roles.put(FIRST_ROLE + roles.size(), user.name()));
+    return roles;
   }
 
   /** Returns all types, those of arrays too, by their names in pg_type. */
@@ -68,7 +78,7 @@ public final class CatalogRows {
     return types;
   }
 
-  private void fill(List<ClassEntry> entries, List<User> users) {
+  private void fill(List<ClassEntry> entries, List<User> users, Catalog catalog) {
     List<ClassEntry> indexes = entries.stream().filter(ClassEntry::isIndex).toList();
     List<ClassEntry> sources = entries.stream().filter(entry -> entry.kind() == 'f').toList();
     switch (table.name().substring("pg_catalog.".length())) {
@@ -102,11 +112,13 @@ public final class CatalogRows {
       }
       case "pg_roles" -> {
         add(Map.of());
+        Map<String, Integer> roleIds = new HashMap<>();
+        roles(catalog).forEach((oid, name) -> roleIds.put(name, oid));
         users.forEach(user ->
             add(
                 Map.of(
                     "oid",
-                    FIRST_ROLE + vectors[0].size,
+                    requireNonNull(roleIds.get(user.name())),
                     "rolname",
                     user.name(),
                     "rolsuper",

@@ -54,6 +54,7 @@ public record Scope(
 
   /** Finds a table by its name or alias, which may follow one of the schemas. */
   public Namespace.Table table(List<String> parts) {
+    // The database has the name of one of the schemas.
     boolean knownSchemas =
         parts.subList(0, parts.size() - 1).stream().allMatch(ClassEntry.SCHEMAS::containsKey);
     return findTable(parts.getLast())

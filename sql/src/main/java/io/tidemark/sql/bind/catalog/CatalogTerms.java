@@ -139,6 +139,13 @@ public final class CatalogTerms {
     if (binding.definesView()) {
       return Optional.empty();
     }
+    Expr privilege = PrivilegeFunctions.bind(name, arguments, binding);
+    if (privilege != null) {
+      return Optional.of(privilege);
+    }
+    if (name.equals("format")) {
+      return Optional.of(binding.typing().call(name, Expr.map(arguments, this::shown)));
+    }
     Expr result = arguments.isEmpty() ? constant(name) : describing(name, arguments);
     if (result != null) {
       // A parameter needs a type even if the result does not depend on it.
@@ -211,15 +218,12 @@ public final class CatalogTerms {
   /** These only ever see the names and options that the catalog has, or nothing at all. */
   private @Nullable Expr formatting(String name, List<Expr> arguments) {
     return switch (name) {
-      case "pg_table_size", "pg_database_size" -> Exprs.nullOf(SqlType.BIGINT);
-      case "quote_ident" -> {
-        Expr value = binding.typing().settle(arguments.getFirst());
-        yield choose(
-            call("~", value, text("^[a-z_][a-z0-9_]*$")),
-            Terms.cast(value, SqlType.TEXT),
-            quoted(value, "\""));
-      }
-      case "quote_literal" -> quoted(binding.typing().settle(arguments.getFirst()), "'");
+      case "pg_table_size",
+          "pg_relation_size",
+          "pg_total_relation_size",
+          "pg_indexes_size",
+          "pg_database_size" ->
+          Exprs.nullOf(SqlType.BIGINT);
       case "pg_size_pretty" -> {
         Expr size = id(arguments.getFirst());
         yield choose(
@@ -235,11 +239,6 @@ public final class CatalogTerms {
     Expr message =
         binding.typing().call("concat", text(name + " is not supported, as for "), argument);
     return Terms.cast(failure(SqlState.FEATURE_NOT_SUPPORTED, message), SqlType.TEXT);
-  }
-
-  private static Expr quoted(Expr value, String quote) {
-    Expr doubled = call("replace", value, text(quote), text(quote + quote));
-    return call("||", call("||", text(quote), doubled), text(quote));
   }
 
   private Expr id(Expr value) {

@@ -1,6 +1,7 @@
 package io.tidemark.sql.bind.catalog;
 
 import com.google.common.collect.Streams;
+import io.tidemark.expression.function.Quoting;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
@@ -14,13 +15,11 @@ import io.tidemark.types.text.TypeNames;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What the catalog's functions say about one version of the definitions, by object id. */
 final class Descriptions {
-  private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
 
   private final List<ClassEntry> entries;
 
@@ -126,11 +125,12 @@ final class Descriptions {
     return Stream.of(entry.schema() + ".", inQuotes(entry.schema()) + ".", "")
         .filter(schema -> !schema.isEmpty() || entry.isVisible())
         .flatMap(
-            schema -> Stream.of(schema + quoted(entry.name()), schema + inQuotes(entry.name())));
+            schema -> Stream.of(schema + quoted(entry.name()), schema + inQuotes(entry.name())))
+        .flatMap(name -> Stream.of(name, name.matches("\"[a-z_]+\"") ? entry.name() : name));
   }
 
   private static String quoted(String name) {
-    return PLAIN_NAME.matcher(name).matches() ? name : inQuotes(name);
+    return Quoting.name(name);
   }
 
   private static String inQuotes(String name) {

@@ -56,18 +56,6 @@ public final class SetFunctions {
     ColumnRef position = binding.ids().next(SqlType.INTEGER);
     BoundQuery rows =
         switch (name + "/" + arguments.size()) {
-          case "generate_series/2" -> {
-            Expr before = binding.typing().call("-", arguments.getFirst(), integer(1));
-            yield Exprs.columns(arguments).isEmpty()
-                    && arguments.stream().allMatch(Exprs::isConstant)
-                ? null
-                : new BoundQuery(
-                    upTo(
-                        binding.typing().call("-", arguments.getLast(), before),
-                        positions(position),
-                        position),
-                    List.of(new Output(alias, call("+", before, position))));
-          }
           // The catalog shows no options.
           case "pg_options_to_table/1" ->
               new BoundQuery(

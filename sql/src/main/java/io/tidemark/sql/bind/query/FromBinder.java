@@ -32,6 +32,7 @@ import io.tidemark.sql.grammar.SqlParser.TableFunctionContext;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Node;
 import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.SessionFunctions;
 import io.tidemark.sql.subquery.LateralJoins;
 import io.tidemark.sql.subquery.Subqueries;
 import io.tidemark.sql.subquery.SubqueryJoins;
@@ -146,11 +147,16 @@ final class FromBinder {
             .toList();
     boolean numbered = call.ordinality != null;
     BoundQuery rows =
-        RowFunctions.inFrom(function, resolved, name, fields, numbered, binding)
+        Optional.of(function)
+            .filter(_ -> function.equals("generate_series") && !numbered && fields.isEmpty())
+            .flatMap(_ -> Series.bind(resolved, name, binding))
+            .or(() -> RowFunctions.inFrom(function, resolved, name, fields, numbered, binding))
             .map(own ->
                 new BoundQuery(
-                    LateralJoins.of(
-                        JoinKind.INNER, joins.node(), own.node(), List.of(), binding.ids()),
+                    joins.node().equals(Nodes.ONE_ROW)
+                        ? own.node()
+                        : LateralJoins.of(
+                            JoinKind.INNER, joins.node(), own.node(), List.of(), binding.ids()),
                     own.outputs()))
             .or(() -> {
               if (numbered || !fields.isEmpty()) {
@@ -158,18 +164,24 @@ final class FromBinder {
               }
               return SetFunctions.inFrom(function, arguments, name, binding);
             })
-            .orElseGet(() -> series(function, arguments, name));
+            .orElseGet(() -> oneRow(function, resolved, joins.node(), name));
     Namespace names = namespace(name, call.alias(), rows.outputs(), List.of());
     boolean scalar = rows.outputs().size() == 1 && fields.isEmpty();
     return new Bound(rows.node(), scalar ? names.asScalar() : names);
   }
 
-  private BoundQuery series(String function, List<Expr> arguments, String name) {
-    if (!function.equals("generate_series")) {
+  /** Any other function gives one row with its value. */
+  private BoundQuery oneRow(String function, List<Expr> arguments, Node row, String name) {
+    Expr value;
+    try {
+      value = binding.typing().call(function, arguments);
+    } catch (SqlException _) {
       throw SqlException.unsupported("the function " + function + " in FROM");
     }
-    Node.Values values = Series.bind(arguments, binding);
-    return new BoundQuery(values, List.of(new Output(name, values.columns().getFirst())));
+    if (!SessionFunctions.isImmutable(function) && binding.definesView()) {
+      throw SqlException.unsupported(function + "() in the FROM of a materialized view");
+    }
+    return new BoundQuery(row, List.of(new Output(name, value))).materialized(binding);
   }
 
   private static Bound aliased(Node node, List<Output> columns, AliasContext alias) {

@@ -55,6 +55,9 @@ public final class RowFunctions {
       String column = arguments.size() == 1 ? UNNAMED : name;
       return arguments.stream().map(array -> new Output(column, array)).toList();
     }
+    if (name.equals("generate_series")) {
+      return List.of(new Output(UNNAMED, Series.array(arguments, typing)));
+    }
     Matcher function = OF_JSON.matcher(name);
     if (!function.matches()) {
       return List.of();

@@ -3,9 +3,15 @@ package io.tidemark.sql.bind.query;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.Typing;
+import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.Nodes;
 import io.tidemark.sql.optimize.ConstantFolding;
 import io.tidemark.sql.syntax.Limits;
 import io.tidemark.types.SqlException;
@@ -13,20 +19,76 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Binds {@code generate_series} of constant integers, as a list of its values. */
+/**
+ * Binds {@code generate_series} of integers in FROM. A short one of constants is a list of its
+ * values. In a query any other comes in pieces, so that it may be of any length.
+ */
 final class Series {
+  private static final String FUNCTION = "(series)";
+
   private static final int MAX_ROWS = 100_000;
+  private static final int PIECE_ROWS = 1024;
 
   private Series() {}
 
-  static Node.Values bind(List<Expr> arguments, Binding binding) {
-    List<Expr> bounds =
-        arguments.stream().map(binding.typing()::settle).map(ConstantFolding::fold).toList();
-    if (bounds.size() < 2 || bounds.size() > 3 || !bounds.stream().allMatch(Series::isInteger)) {
-      throw SqlException.unsupported("generate_series of anything but constant integers");
+  /** Returns nothing for a series that is left to {@link RowFunctions}, as one array. */
+  static Optional<BoundQuery> bind(List<Expr> arguments, String name, Binding binding) {
+    Expr.Call call = array(arguments, binding.typing());
+    List<Expr> bounds = Expr.map(call.arguments(), ConstantFolding::fold);
+    SqlType type = bounds.getFirst().type();
+    Node.Values values = bounds.stream().allMatch(Series::isInteger) ? list(bounds, binding) : null;
+    if (values != null) {
+      return Optional.of(
+          new BoundQuery(values, List.of(new Output(name, values.columns().getFirst()))));
     }
+    return binding.definesView() || !(type.equals(SqlType.INTEGER) || type.equals(SqlType.BIGINT))
+        ? Optional.empty()
+        : Optional.of(inPieces(bounds, name, binding));
+  }
+
+  /** Returns the values as an array. */
+  static Expr.Call array(List<Expr> arguments, Typing typing) {
+    try {
+      return typing.call(FUNCTION, arguments);
+    } catch (SqlException e) {
+      throw new SqlException(e.state(), e.getMessage().replace(FUNCTION, "generate_series"));
+    }
+  }
+
+  private static BoundQuery inPieces(List<Expr> bounds, String name, Binding binding) {
+    Typing typing = binding.typing();
+    SqlType type = bounds.getFirst().type();
+    Expr last = bounds.get(1);
+    Expr step = bounds.size() == 3 ? bounds.get(2) : new Expr.Literal("1", type);
+    Expr exactStep = typing.implicit(step, SqlType.NUMERIC);
+    Expr stride = typing.call("*", exactStep, Exprs.bigint(PIECE_ROWS));
+    ColumnRef start = binding.ids().next(SqlType.NUMERIC);
+    Expr reach = typing.call("+", start, typing.call("-", stride, exactStep));
+    Expr end =
+        new Expr.Case(
+            List.of(typing.call(">", step, Exprs.bigint(0))),
+            List.of(typing.call("least", reach, last)),
+            typing.call("greatest", reach, last),
+            SqlType.NUMERIC);
+    Node starts =
+        unnest(
+            Nodes.ONE_ROW, start, typing.call(FUNCTION, bounds.getFirst(), last, stride), binding);
+    ColumnRef value = binding.ids().next(type);
+    Expr piece = typing.call(FUNCTION, typing.cast(start, type), typing.cast(end, type), step);
+    return new BoundQuery(unnest(starts, value, piece, binding), List.of(new Output(name, value)));
+  }
+
+  private static Node unnest(Node rows, ColumnRef element, Expr array, Binding binding) {
+    return new Node.Unnest(rows, Map.of(element, array), binding.ids().next(SqlType.BIGINT), false);
+  }
+
+  /** Returns null if the list would be long. */
+  private static Node.@Nullable Values list(List<Expr> bounds, Binding binding) {
     boolean wide = bounds.stream().anyMatch(bound -> bound.type().equals(SqlType.BIGINT));
     SqlType type = wide ? SqlType.BIGINT : SqlType.INTEGER;
     BigInteger first = valueOf(bounds.get(0));
@@ -36,8 +98,11 @@ final class Series {
     }
     BigInteger count =
         valueOf(bounds.get(1)).subtract(first).add(step).divide(step).max(BigInteger.ZERO);
-    if (count.compareTo(BigInteger.valueOf(MAX_ROWS)) > 0) {
-      throw Limits.tooLarge(MAX_ROWS, "values in generate_series");
+    if (count.compareTo(BigInteger.valueOf(binding.definesView() ? MAX_ROWS : PIECE_ROWS)) > 0) {
+      if (binding.definesView()) {
+        throw Limits.tooLarge(MAX_ROWS, "values in generate_series");
+      }
+      return null;
     }
     binding.countNodes(count.longValue());
     List<List<Expr>> rows =

@@ -1,0 +1,168 @@
+package io.tidemark.expression.function;
+
+import static io.tidemark.types.SqlType.BOOLEAN;
+import static io.tidemark.types.SqlType.TEXT;
+
+import io.tidemark.expression.CastContext;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.text.TextFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that write and read names and constants as SQL has them, and {@code format}. */
+public final class Quoting {
+  /** PostgreSQL's keywords, but for those that can be any kind of name. */
+  private static final Set<String> KEYWORDS =
+      Set.of(
+          """
+          all analyse analyze and any array as asc asymmetric authorization between bigint binary
+          bit boolean both case cast char character check coalesce collate collation column
+          concurrently constraint create cross current_catalog current_date current_role
+          current_schema current_time current_timestamp current_user dec decimal default
+          deferrable desc distinct do else end except exists extract false fetch float for foreign
+          freeze from full grant greatest group grouping having ilike in initially inner inout int
+          integer intersect interval into is isnull join lateral leading least left like limit
+          localtime localtimestamp national natural nchar none normalize not notnull null nullif
+          numeric offset on only or order out outer overlaps overlay placing position precision
+          primary real references returning right row select session_user setof similar smallint
+          some substring symmetric table tablesample then time timestamp to trailing treat trim
+          true union unique user using values varchar variadic verbose when where window with
+          xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi
+          xmlroot xmlserialize xmltable\
+          """
+              .split("\\s+"));
+
+  private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
+  private static final Pattern CAPITALS = Pattern.compile("[A-Z]+");
+  private static final Pattern NAME =
+      Pattern.compile(
+          "\\s*+(?:\"(?<quoted>(?:[^\"]++|\"\")++)\"|(?<bare>[A-Za-z_\\P{ASCII}][\\w$\\P{ASCII}]*+))\\s*+(?<dot>\\.)?");
+  private static final Pattern SPECIFIER =
+      Pattern.compile(
+          "%%|%(?:(?<position>\\d{1,9})\\$)?(?<left>-*+)(?:(?<width>\\d{1,9})|(?<star>\\*)(?:(?<from>\\d{1,9})\\$)?)?(?<type>[sIL]?)");
+
+  private Quoting() {}
+
+  static void register(Registry registry) {
+    registry.add("quote_ident", List.of(TEXT), TEXT, a -> name(a.text(0)));
+    registry.add("parse_ident", List.of(TEXT), SqlType.arrayOf(TEXT), a -> parts(a.text(0), true));
+    registry.add(
+        "parse_ident",
+        List.of(TEXT, BOOLEAN),
+        SqlType.arrayOf(TEXT),
+        a -> parts(a.text(0), a.integer(1) != 0));
+    Overload literal =
+        Overload.byRow(List.of(TEXT), TEXT, a -> literal(a.isNull(0) ? null : a.text(0)));
+    registry.addGeneric("quote_literal", types -> types.size() == 1 ? literal : null);
+    registry.addGeneric(
+        "quote_nullable", types -> types.size() == 1 ? literal.seeingNulls() : null);
+    registry.addGeneric("format", Quoting::format);
+  }
+
+  /** Returns a name, in quotes if it needs them. */
+  public static String name(String name) {
+    return PLAIN_NAME.matcher(name).matches() && !KEYWORDS.contains(name)
+        ? name
+        : '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  private static String literal(@Nullable String value) {
+    if (value == null) {
+      return "NULL";
+    }
+    String quoted = "'" + value.replace("'", "''") + "'";
+    return value.contains("\\") ? "E" + quoted.replace("\\", "\\\\") : quoted;
+  }
+
+  private static BytesVector parts(String text, boolean strict) {
+    BytesVector parts = new BytesVector();
+    for (Matcher name = NAME.matcher(text);
+        name.lookingAt();
+        name.region(name.end(), text.length())) {
+      String bare = name.group("bare");
+      parts.add(
+          bare != null
+              ? CAPITALS.matcher(bare).replaceAll(run -> run.group().toLowerCase(Locale.ROOT))
+              : name.group("quoted").replace("\"\"", "\""));
+      if (name.group("dot") == null) {
+        if (strict && name.end() < text.length()) {
+          break;
+        }
+        return parts;
+      }
+    }
+    throw invalid("string is not a valid identifier: \"%s\"".formatted(text));
+  }
+
+  private static @Nullable Overload format(List<SqlType> given) {
+    if (given.isEmpty() || !Coercions.allows(given.getFirst(), TEXT, CastContext.IMPLICIT)) {
+      return null;
+    }
+    List<SqlType> types =
+        given.stream().map(type -> type.equals(SqlType.UNKNOWN) ? TEXT : type).toList();
+    return Overload.byRow(types, TEXT, a -> a.isNull(0) ? null : format(types, a)).seeingNulls();
+  }
+
+  private static String format(List<SqlType> types, Arguments a) {
+    String pattern = a.text(0);
+    StringBuilder text = new StringBuilder();
+    int copied = 0;
+    int last = 0;
+    for (Matcher found = SPECIFIER.matcher(pattern); found.find(); copied = found.end()) {
+      text.append(pattern, copied, found.start());
+      if (found.group("type") == null) {
+        text.append('%');
+        continue;
+      } else if (found.group("type").isEmpty()) {
+        throw invalid("unrecognized format() type specifier");
+      }
+      String width = found.group("width");
+      if (found.group("star") != null) {
+        last = next(found.group("from"), last, a);
+        width = TextFormat.format(types.get(last), a.vector(last), a.row());
+      }
+      last = next(found.group("position"), last, a);
+      String value =
+          convert(found.group("type"), TextFormat.format(types.get(last), a.vector(last), a.row()));
+      long wide =
+          width == null ? 0 : ((LongVector) TextFormat.parse(SqlType.INTEGER, width)).values[0];
+      long missing = Math.max(0, Math.abs(wide) - value.codePointCount(0, value.length()));
+      a.checkLength(text.length() + value.length() + missing);
+      String padding = " ".repeat((int) missing);
+      text.append(wide < 0 || !found.group("left").isEmpty() ? value + padding : padding + value);
+    }
+    return text.append(pattern, copied, pattern.length()).toString();
+  }
+
+  private static int next(@Nullable String position, int last, Arguments a) {
+    int next = position == null ? last + 1 : Integer.parseInt(position);
+    if (next == 0 || next >= a.count()) {
+      throw invalid("format() has no argument " + next);
+    }
+    return next;
+  }
+
+  private static String convert(String type, @Nullable String value) {
+    if (type.equals("L")) {
+      return literal(value);
+    } else if (value != null) {
+      return type.equals("I") ? name(value) : value;
+    } else if (type.equals("I")) {
+      throw new SqlException(
+          SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier");
+    }
+    return "";
+  }
+
+  private static SqlException invalid(String message) {
+    return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
+  }
+}
