@@ -97,7 +97,7 @@ final class Sequences {
     requireStep(sign);
     LongVector values = new LongVector();
     long last = a.integer(1);
-    for (long value = a.integer(0); Long.compare(value, last) * sign <= 0; ) {
+    for (long value = a.integer(0); sign > 0 ? value <= last : value >= last; ) {
       values.add(value);
       checkLength(a, values);
       long next = step.applyAsLong(value);
@@ -115,7 +115,7 @@ final class Sequences {
     BigDecimal last = a.decimal(1);
     long digits = 0;
     for (BigDecimal value = a.decimal(0);
-        value.compareTo(last) * step.signum() <= 0;
+        step.signum() > 0 ? value.compareTo(last) <= 0 : value.compareTo(last) >= 0;
         value = value.add(step)) {
       values.add(value);
       checkLength(a, values);

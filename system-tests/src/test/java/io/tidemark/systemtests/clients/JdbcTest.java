@@ -3,6 +3,7 @@ package io.tidemark.systemtests.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.systemtests.recovery.Rows;
 import io.tidemark.testkit.LocalCluster;
 import io.tidemark.testkit.PostgresServer;
 import java.io.StringReader;
@@ -22,6 +23,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -52,6 +56,52 @@ class JdbcTest {
         assertThat(roundTrip(cluster.jdbcUrl(0) + mode))
             .isEqualTo(roundTrip(postgres.jdbcUrl() + mode));
       }
+    }
+  }
+
+  @Test
+  void concurrentBatchesOfUpsertsNeitherConflictNorLoseAnUpdate() throws Exception {
+    try (Connection connection = cluster.connect(0);
+        var statement = connection.createStatement();
+        var sessions = Executors.newVirtualThreadPerTaskExecutor()) {
+      statement.execute("CREATE TABLE tallies (id INT PRIMARY KEY, n BIGINT)");
+      statement.execute("CREATE MATERIALIZED VIEW tallied AS SELECT count(*), sum(n) FROM tallies");
+      for (Future<Boolean> done :
+          sessions.invokeAll(
+              IntStream.range(0, 4)
+                  .<Callable<Boolean>>mapToObj(session -> () -> upsertInBatches(session))
+                  .toList())) {
+        assertThat(done.get()).isTrue();
+      }
+      assertThat(Rows.of(connection, "TABLE tallied"))
+          .isEqualTo(Rows.of(connection, "SELECT 70::int8, 4800::numeric"));
+
+      connection.setAutoCommit(false);
+      statement.execute("TRUNCATE tallies");
+      connection
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn("COPY tallies FROM STDIN", new StringReader("1\t5\n"));
+      connection.commit();
+      assertThat(Rows.of(connection, "TABLE tallied"))
+          .isEqualTo(Rows.of(connection, "SELECT 1::int8, 5::numeric"));
+    }
+  }
+
+  private static boolean upsertInBatches(int session) throws SQLException {
+    try (Connection connection = cluster.connect(session % 3);
+        PreparedStatement upsert =
+            connection.prepareStatement(
+                "INSERT INTO tallies VALUES (?, 2) ON CONFLICT (id) DO UPDATE SET n = tallies.n + ?")) {
+      for (int batch = 0; batch < 3; batch++) {
+        for (int row = 0; row < 200; row++) {
+          upsert.setInt(1, row % 70);
+          upsert.setInt(2, 2);
+          upsert.addBatch();
+        }
+        assertThat(upsert.executeBatch()).containsOnly(1);
+      }
+      return true;
     }
   }
 
