@@ -4,11 +4,15 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +24,8 @@ public final class Linux {
   private static final @Nullable MethodHandle NICE = find("nice");
   private static final @Nullable MethodHandle DUP = find("dup");
 
+  private static final @Nullable MethodHandle SET_PRIORITY =
+      find("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
   private static final @Nullable MethodHandle SYSCALL =
       find(
           "syscall",
@@ -35,6 +41,7 @@ public final class Linux {
   private static final long SCHED_FLAGS_OFFSET = 8;
   private static final long SCHED_RUNTIME_OFFSET = 24;
   private static final long SCHED_FLAG_RESET_ON_FORK = 1;
+  private static final int PRIO_PROCESS = 0;
   private static final int SCHED_OTHER = 0;
   private static final int SCHED_IDLE = 5;
   private static final long PROMPT_SLICE_NANOS = 100_000;
@@ -71,6 +78,34 @@ public final class Linux {
   /** Adds to the calling thread's niceness. */
   public static void lowerPriority(int niceness) {
     call(NICE, niceness);
+  }
+
+  /** Gives the JVM's compiler threads a niceness. Those that they start later inherit it. */
+  public static void lowerPriorityOfCompilers(int niceness) {
+    if (SET_PRIORITY == null) {
+      return;
+    }
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+      for (Path thread : threads) {
+        if (nameOf(thread).contains(" CompilerThre")) {
+          int id = Integer.parseInt(thread.getFileName().toString());
+          int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, id, niceness);
+        }
+      }
+    } catch (IOException _) {
+      // Without the list, queries are only a little slower.
+    } catch (Throwable e) {
+      throw new IllegalStateException("a system call failed", e);
+    }
+  }
+
+  /** Returns a thread's name as Linux has cut it, or nothing if it has ended. */
+  private static String nameOf(Path thread) {
+    try {
+      return Files.readString(thread.resolve("comm"));
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   /** Returns a second descriptor for the same file or socket, or -1. */

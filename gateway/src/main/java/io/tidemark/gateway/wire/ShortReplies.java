@@ -7,9 +7,11 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.unix.Buffer;
 import io.tidemark.gateway.session.Rounds;
+import io.tidemark.types.Column;
 import io.tidemark.types.InvariantViolation;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The replies to one event loop's short queries. They share a buffer until the round's end. */
@@ -26,6 +28,9 @@ final class ShortReplies extends MessageWriter {
   private final long address;
   private final @Nullable ShortPath[] recipients = new ShortPath[MAX_REPLIES];
   private final int[] ends = new int[MAX_REPLIES];
+  private @Nullable List<Column> describedColumns;
+  private @Nullable Formats describedFormats;
+  private byte[] description = {};
   private int count;
   private int start;
 
@@ -47,6 +52,19 @@ final class ShortReplies extends MessageWriter {
   /** Begins a reply. Whatever a query that broke off has left must not reach the next client. */
   void beginReply() {
     complete = start;
+  }
+
+  /** Most clients ask for it with each query, and a joint run's queries have the same. */
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  void rowDescription(@Nullable List<Column> columns, Formats formats) {
+    if (columns == describedColumns && formats.equals(describedFormats)) {
+      repeat(description);
+    } else {
+      description = record(() -> super.rowDescription(columns, formats));
+      describedColumns = columns;
+      describedFormats = formats;
+    }
   }
 
   /** Returns the length of the reply that is being written. */

@@ -2,6 +2,7 @@ package io.tidemark.runtime.system;
 
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Disk;
+import io.tidemark.runtime.Linux;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
 import io.tidemark.runtime.ReservingDisk;
@@ -174,6 +175,7 @@ public final class SystemPlatform implements Platform, AutoCloseable {
    */
   public void yieldToQueries() {
     addedNiceness = NICENESS_BESIDE_CROWD;
+    Linux.lowerPriorityOfCompilers(NICENESS_BESIDE_CROWD);
   }
 
   private Loop newLoop(String name, int niceness) {
