@@ -57,6 +57,16 @@ The restart's tables were 17 s behind before the kill already, and the lag was f
 **41 s** against a target of 50 ms. Latency counts from when a query was due, so what a gateway cannot answer now waits in the client, where
 it used to be refused and forgotten. That target can be met only by gateways that can answer the whole spike.
 
+### Why the spike's excess is not refused
+
+The spike's target is that answered queries keep a p99 of 50 ms while the rest get `53000`. A refusal costs a receive and a send, which is about 21 of a query's 31 µs.
+Refusing 400,000 a second would so take more than the 8 cores that there are. Whatever the gateway does, most of the spike waits in the clients, and the benchmark counts that wait.
+
+Each attempt could be kept within 50 ms: once the queue has stood for a quarter of a second, serve only what has waited under 25 ms, and refuse the rest after their second.
+This was designed and not built. With 16,000 connections it would turn about 120 ms for everybody into 25 ms for seven attempts in eight, and an error after a second for the eighth.
+But a gateway cannot tell a spike from the backlog that clients bring after a cold start or a pause, nor from many clients that ask again at once. All of those are now
+answered without an error, and would be refused for as long as they last.
+
 ## The first design: a throttle
 
 The runs before [the spike](#a-spike-at-the-standard-load) shared a 32-core machine whose load was 100 to 200. CPU times are inflated by that, and latencies say little.

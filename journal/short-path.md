@@ -3,7 +3,8 @@
 **Problem.** Serving 50,000 point queries a second over 8,000 connections was a third of the main job's CPU. The goal was to halve it.
 
 **Chosen.** A session at rest has a short path for an exchange that is one short query. The loop reads such sessions' sockets through an
-epoll set of its own, every 1.5 ms when there is a crowd, and reads its confirmations itself. **The goal was missed**: see the figures below.
+epoll set of its own, every 2.5 ms when there is a crowd, and reads its confirmations itself. A round's look-ups of one query run together.
+A query went from 49 to about 31 µs, so **the goal was missed**: see the figures below.
 
 ## The floor
 
@@ -59,5 +60,35 @@ The witnesses' threads add a sixth of that again. So a round costs about a quart
 arithmetic: the run that switched between beats was spoilt by other work. The Java code runs several times slower than in `QueryCosts`, presumably because each
 round finds the caches cold.
 
-**Not tried:** probing the store for a whole round at once, which needs an interface across shards and could save up to 8%; and keeping hot keys' replies
-for an epoch, for which I estimate one hit in five.
+## Joint runs and the length of the beat
+
+A second profile had 56% of the loops' time in the kernel: 43% sending, 7% receiving, 3% polling. Nothing in Java reaches that part, so the floor on
+this machine is about 21 of 38 µs. Look-ups by whole keys, which are 88% of the queries, took about 20%, as chains of ten cache misses from a shard's lock to its row.
+
+Look-ups of one query that are confirmed together now run as one batch (`JointLookup`). Their parameters become columns, the store follows each link
+of the chain for all keys before the next (`ScatteredReads`), and one decoder and one projection run over all rows. The store only prefetches, and the ordinary get then
+reads, so there is no second set of rules for versions. A run that fails or needs another node is left to run alone.
+
+The full main job on 8 cores of a quiet machine, from a cold start, unprivileged. Each row is one run of 20 to 40 s, in this order, and answers were not checked in these runs.
+A script changed the lanes' priority every 10 s; see [the slowest queries](tail-latency.md#a-lower-priority-beside-a-crowd).
+
+| | cores of the loops | of the witnesses | µs for each query | median latency, ms |
+| --- | --- | --- | --- | --- |
+| before, still catching up | 1.73 | 0.15 | 37.6 | 2.1 to 2.6 |
+| joint runs | 1.64 | 0.15 | 35.8 | 2.0 to 2.9 |
+| and two loops on each node | 1.80 | 0.22 | 40.4 | 1.8 to 2.0 |
+| **joint runs, one loop, a beat of 2.5 ms** | 1.43 | 0.10 | 30.6 | 2.7 to 3.0 |
+
+I had expected 16% from joint runs and got 5%. On a busy machine three runs gave 1.91 and 1.97 cores with them and 1.99 without, which is within its noise. My mistake was to put the
+cost down to each query's data. Much of it is each round's: lanes run on the loop's CPU in between, so every round finds the code and its tables out of the cache.
+At 1,000 queries a second, each in a round of its own, a query cost about 470 µs. That is why the beat gained three times as much as the batch.
+It costs 0.7 ms at the median, and no more than the noise at the p99. A longer one would rule out a p99 of 5 ms on any machine.
+
+With 64 clients of pgbench, which do not wait for a beat, the three loops are full. They spend 44% on sending and 22% on confirming, at 11 queries a round.
+Three loops on each node made that slower (127,000 a second against 146,000, and PostgreSQL's 160,000), since each round then has fewer queries.
+
+**Not built:**
+- Running queries while their confirmation is on its way. It would save one wake-up a round, perhaps 5%, but only for reads that need no other node.
+- Letting two nodes' requests for confirmation also be each other's answers. It saves two of six wake-ups, and adds up to a beat of latency.
+- A thread that only sends. A socket that the loop closes meanwhile could give its number, and so the reply, to another client.
+- Keeping hot keys' replies for an epoch, for which I estimate one hit in five.

@@ -118,3 +118,9 @@ took 35% of the nodes' CPU**. Every answer agreed with PostgreSQL's. The sources
 Running the queries was a quarter of the CPU outside the compilers, and 42% of that was the store's seeks. Making a new decoder for each
 aggregate (5%) and formatting times through a `StringBuilder` (3%) were removed afterwards. Next would be to seek in a band's shards together,
 so that their cache misses overlap.
+
+## Ranges of a key without order
+
+A view with one key column is a hash table, so a range of it was a scan. Giving such tables an order would cost every new key of the main job. If the key is a whole number or a date
+and the range spans at most 10,000 values, each value is now looked up, which is decided anew in each run. Wider ranges, and ranges of texts or times, still scan, and need an index.
+The limit is arithmetic and was not tuned.

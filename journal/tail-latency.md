@@ -1,6 +1,6 @@
 # The slowest queries and events of the main job
 
-**Today's choice.** Heavy threads have a lower priority, and each gateway loop keeps to CPUs of its own. That needs no privilege. The idle class, which
+**Today's choice.** Heavy threads have a lower priority, [lower still](#a-lower-priority-beside-a-crowd) on a node that serves a crowd, and each gateway loop keeps to CPUs of its own. That needs no privilege. The idle class, which
 the first sections arrive at, has been [removed](#without-privilege).
 
 ## Problem
@@ -71,6 +71,23 @@ reset theirs.
 
 Lanes that serve queries between slices of their work were not built. Three processes have nine lanes on eight cores, beside compilers and collectors, so a lane
 loses its CPU for milliseconds too, and its connections would wait with it.
+
+## A lower priority beside a crowd
+At the full load a loop needs half to two thirds of a CPU. Beside one lane at nice 5 it gets at most 75%, and beside two 60%, so on full CPUs it is short of its share and
+not only late. A script changed the priorities every 10 s at 2.5 million events and 50,000 queries a second, on 8 cores of a quiet machine. Each row is one run,
+with the p99 of each 5-second window in ms. Later windows had warmer code and less backlog.
+
+| | lanes at nice 5 | 10 | 15, and the compiler, the collector and the data's threads at 10 | 19 |
+| --- | --- | --- | --- | --- |
+| before joint runs, catching up | 27.8, 24.6 | | | 11.4, 8.6 |
+| joint runs, catching up at first | 31.2, 45.0 | 8.4, 12.5 | 6.5, 6.6 | 8.6, 6.9 |
+| two loops on each node | 7.1, 7.6 | | | 4.6, 5.9 |
+| a beat of 2.5 ms | 7.8, 12.8 | | | 5.5, 6.4 |
+
+A second loop halves each one's need, and helps as much as the priority does, but costs 13% more CPU. A low priority costs nothing, until another program wants the same CPUs:
+a lane at 13 then gets 5%, against 25% at 5. A thread cannot go back without privilege. So a node stays at 5, which suits a laptop or a build machine, until one of its loops has served
+20,000 queries on the beat without a break. Lanes then go to 13 and the compiler to 8. In a cold start the compiler had left the loops half of a CPU each.
+The collector keeps its priority, since threads would otherwise wait for memory.
 
 ## The audit against freshness
 The idle class has no priorities, so scans now had the same share as lanes. In a run with a freshness p99 of 654 ms, nearly all late epochs
