@@ -1,9 +1,11 @@
 package io.tidemark.client;
 
+import io.tidemark.plan.ViewError;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.DataflowPlan;
+import io.tidemark.dataflow.graph.Succession;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
@@ -268,8 +270,12 @@ public final class ClusterClient implements Cluster {
       Statement.Ddl ddl, CompletableFuture<?> cancel, Outcome.Failed ifUnseen) {
     // A gateway that is cut off says so before it sends anything, while the outcome is still known.
     return confirmed(loop)
-        .thenAccept(snapshot -> checkCompiles(ddl, snapshot))
-        .thenCompose(_ -> define(ddl, cancel))
+        .thenCompose(snapshot -> {
+          List<ViewError> errors = ((EpochSnapshot) snapshot).committed().errors();
+          Statement.Ddl planned = Succession.plan(ddl, snapshot.catalog(), snapshot.shardCount(), errors);
+          checkCompiles(planned, snapshot);
+          return define(planned, cancel);
+        })
         .thenCompose(version ->
             visibility.await(snapshot -> snapshot.catalog().version() >= version, ifUnseen));
   }

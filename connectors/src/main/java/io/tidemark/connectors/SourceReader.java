@@ -1,5 +1,6 @@
 package io.tidemark.connectors;
 
+import java.util.function.IntFunction;
 import io.tidemark.plan.NeededDeletes;
 import io.tidemark.types.Batch;
 import java.util.Optional;
@@ -100,6 +101,9 @@ public interface SourceReader extends AutoCloseable {
     public static final long UNKNOWN = Long.MIN_VALUE;
   }
 
+  /** Where an event lies. */
+  record Position(int partition, long offset) {}
+
   /** Takes what a poll delivers. */
   interface Sink {
     /**
@@ -107,6 +111,11 @@ public interface SourceReader extends AutoCloseable {
      * upsert source have more; see {@link io.tidemark.plan.Upserts}.
      */
     void events(Batch events);
+
+    /** Does the same, given where each row's event lies. That is asked only of rows that fail. */
+    default void events(Batch events, IntFunction<Position> positions) {
+      events(events);
+    }
 
     /** Returns after how many bytes of events a poll should end. */
     default int maxBytes() {

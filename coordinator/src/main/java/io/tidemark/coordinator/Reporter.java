@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import java.util.Optional;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.epochs.SourceWatch;
 import io.tidemark.coordinator.placement.Leavers;
@@ -115,13 +116,23 @@ final class Reporter {
         String name =
             id == null || id.value() == 0
                 ? null
-                : catalog.find(id).map(Relation::name).orElse("(dropped)");
+                : catalog.find(id).or(() -> heirOf(id, catalog)).map(Relation::name).orElse("(dropped)");
         rows.add(
             new ClusterReport.Stored(
                 node, name, bytes.purpose(), bytes.memoryBytes(), bytes.diskBytes()));
       }
     });
     return rows;
+  }
+
+  /** Finds the view that has kept tables of an earlier version. */
+  private static Optional<Relation.View> heirOf(RelationId version, Catalog catalog) {
+    return catalog
+        .views()
+        .filter(view ->
+            view.inheritance() != null
+                && view.inheritance().kept().stream().anyMatch(kept -> kept.tables().owner().equals(version)))
+        .findAny();
   }
 
   private static List<ClusterReport.Held> pins(History history) {

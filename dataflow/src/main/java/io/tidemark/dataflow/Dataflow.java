@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import java.util.function.IntFunction;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
@@ -25,6 +26,12 @@ public interface Dataflow {
    * @param views selects which of the views that read the source get these events
    */
   void ingest(RelationId source, Batch events, Predicate<RelationId> views);
+
+  /** Does the same, given how to name the event of a row that fails. */
+  default void ingest(
+      RelationId source, Batch events, Predicate<RelationId> views, IntFunction<String> names) {
+    ingest(source, events, views);
+  }
 
   /** Returns the most that its views' first step can make of a row of a source or a table. */
   RowCost costOf(RelationId input);

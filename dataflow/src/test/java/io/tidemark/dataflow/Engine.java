@@ -1,5 +1,11 @@
 package io.tidemark.dataflow;
 
+import io.tidemark.plan.ViewErrors;
+import io.tidemark.dataflow.graph.Succession;
+import io.tidemark.plan.Build;
+import io.tidemark.plan.CatalogChanges;
+import io.tidemark.plan.Statement;
+import io.tidemark.sql.ParsedStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.heap.HeapShard;
@@ -12,6 +18,8 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewError;
+import io.tidemark.plan.ViewErrors;
+import io.tidemark.dataflow.graph.Succession;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -56,6 +64,8 @@ final class Engine {
   private final List<Runnable> writes = new ArrayList<>();
   private final List<Dataflow.Parcel> parcels = new ArrayList<>();
   private final Map<Cause, Long> errors = new HashMap<>();
+  private final List<ViewError> reported = new ArrayList<>();
+  private List<ViewError> counted = List.of();
 
   /** For each view, the epoch in which each shard is loaded. */
   private final Map<RelationId, long[]> loads = new HashMap<>();
@@ -106,6 +116,26 @@ final class Engine {
 
   Engine create(String script, Zone zone) {
     return adopt(Sql.create(catalog, script, zone));
+  }
+
+  /** Starts to build the new versions that a CREATE OR REPLACE makes. */
+  Engine replace(String sql) {
+    Statement.Ddl ddl =
+        (Statement.Ddl) ParsedStatement.parseAll(sql).getFirst().bind(catalog, List.of()).statement();
+    return adopt(
+        CatalogChanges.apply(catalog, Succession.plan(ddl, catalog, shards.size(), counted), counted));
+  }
+
+  /** Finishes the builds, and switches to them. */
+  Engine publish() {
+    commit();
+    Catalog next = catalog;
+    for (Build build : catalog.builds()) {
+      next = next.publishing(build);
+      build.replaces().forEach(replayed::remove);
+    }
+    count(List.of(), next);
+    return adopt(next);
   }
 
   Engine drop(String name) {
@@ -236,6 +266,8 @@ final class Engine {
     }
     lanes.forEach(this::flush);
     assertThat(parcels).isEmpty();
+    count(reported, catalog);
+    reported.clear();
     catalog.views().map(Relation::id).filter(this::isLoaded).forEach(finished::add);
   }
 
@@ -286,7 +318,13 @@ final class Engine {
     assertThat(lane.pendingBytes()).isZero();
     parcels.addAll(output.parcels());
     output.parcels().forEach(parcel -> parcelBytes += parcel.rows().length);
-    for (ViewError error : output.errors()) {
+    reported.addAll(output.errors());
+  }
+
+  private void count(List<ViewError> changes, Catalog definitions) {
+    counted = ViewErrors.after(counted, changes, definitions);
+    errors.clear();
+    for (ViewError error : counted.stream().filter(each -> !each.confined()).toList()) {
       errors.merge(
           new Cause(error.view(), error.state(), error.message()), error.rows(), Long::sum);
     }

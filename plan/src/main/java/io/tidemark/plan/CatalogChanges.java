@@ -21,9 +21,9 @@ public final class CatalogChanges {
    */
   public static Catalog apply(Catalog catalog, Statement.Ddl ddl, List<ViewError> errors) {
     return switch (ddl) {
-      case Statement.Steps steps -> Transactions.stage(catalog, steps, errors);
+      case Statement.Steps steps -> withLiveState(Transactions.stage(catalog, steps, errors));
       case Statement.Create create -> create(catalog, create);
-      case Statement.Replace replace -> replace(catalog, replace, errors);
+      case Statement.Replace replace -> withLiveState(replace(catalog, replace, errors));
       case Statement.Drop drop -> drop(catalog, drop);
       case Statement.PauseSource pause -> pause(catalog, pause);
       case Statement.ReconnectSource(var source) -> reconnect(catalog, source);
@@ -90,6 +90,16 @@ public final class CatalogChanges {
     refuseIfBeingReplaced(catalog, inputs);
     refuseIfSuspended(catalog.removing(replace.replaced()), replace.versions());
     return catalog.adding(replace.versions(), replace.replaced(), replace.discards());
+  }
+
+  /** The state of a view that was suspended meanwhile is out of date. */
+  private static Catalog withLiveState(Catalog catalog) {
+    for (RelationId suspended : catalog.suspended().keySet()) {
+      if (catalog.views().anyMatch(view -> view.follows(suspended))) {
+        throw changedMeanwhile(catalog.get(suspended));
+      }
+    }
+    return catalog;
   }
 
   /** What came to depend on such a relation would lose it at the switch. */

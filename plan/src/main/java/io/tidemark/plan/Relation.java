@@ -1,5 +1,6 @@
 package io.tidemark.plan;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
@@ -149,6 +150,7 @@ public sealed interface Relation {
    *     where the source began.
    * @param layoutVersion the rules by which its rows and state are placed and stored. A view keeps
    *     those under which it was created.
+   * @param inheritance what it keeps of its previous version's state
    */
   record View(
       RelationId id,
@@ -160,10 +162,18 @@ public sealed interface Relation {
       List<SortKey> indexKey,
       boolean building,
       Map<RelationId, List<Long>> starts,
-      int layoutVersion)
+      int layoutVersion,
+      @Nullable Inheritance inheritance)
       implements Derived {
     /** The layout of new views. Those of release 0.1.0 have 0. */
     public static final int LAYOUT_VERSION = 1;
+
+    /** Makes a view that has all of its state from its inputs. */
+    public View(RelationId id, String name, List<Column> columns, Definition definition, Rel plan,
+        Map<String, String> options, List<SortKey> indexKey, boolean building,
+        Map<RelationId, List<Long>> starts, int layoutVersion) {
+      this(id, name, columns, definition, plan, options, indexKey, building, starts, layoutVersion, null);
+    }
 
     /** Makes a view whose build has not started. */
     public View(
@@ -228,18 +238,38 @@ public sealed interface Relation {
           indexKey,
           building,
           starts,
-          layoutVersion);
+          layoutVersion,
+          inheritance == null ? null : inheritance.renumbered(ids));
     }
 
     @Override
     public View withBuilding(boolean hidden) {
       return new View(
-          id, name, columns, definition, plan, options, indexKey, hidden, starts, layoutVersion);
+          id, name, columns, definition, plan, options, indexKey, hidden, starts, layoutVersion, inheritance);
     }
 
     public View startingAt(Map<RelationId, List<Long>> offsets) {
       return new View(
-          id, name, columns, definition, plan, options, indexKey, building, offsets, layoutVersion);
+          id, name, columns, definition, plan, options, indexKey, building, offsets, layoutVersion, inheritance);
+    }
+
+    /** Returns the view as one that keeps some state, with an equal plan that fits that state. */
+    public View inheriting(Rel fitted, int layout, @Nullable Inheritance state) {
+      return new View(id, name, columns, definition, fitted, options, indexKey, building, starts, layout, state);
+    }
+
+    /** Returns the relations that its build has to read from their beginning. */
+    public SortedSet<RelationId> backfills() {
+      SortedSet<RelationId> inputs = reads();
+      if (inheritance != null) {
+        inheritance.spared().forEach(inputs::remove);
+      }
+      return inputs;
+    }
+
+    /** Returns whether it is being built with state that belongs to another view for now. */
+    public boolean follows(RelationId view) {
+      return building && inheritance != null && inheritance.predecessor().equals(view);
     }
   }
 

@@ -40,7 +40,17 @@ public final class Rels {
 
   /** Returns the same plan with other relations, and other expressions in rows and conditions. */
   public static Rel map(Rel plan, UnaryOperator<RelationId> ids, UnaryOperator<Expr> change) {
-    List<Rel> inputs = plan.inputs().stream().map(input -> map(input, ids, change)).toList();
+    return rebuilt(
+        plan, plan.inputs().stream().map(input -> map(input, ids, change)).toList(), ids, change);
+  }
+
+  /** Returns the same operator over other inputs with the same types. */
+  public static Rel withInputs(Rel operator, List<Rel> inputs) {
+    return rebuilt(operator, inputs, UnaryOperator.identity(), UnaryOperator.identity());
+  }
+
+  private static Rel rebuilt(
+      Rel plan, List<Rel> inputs, UnaryOperator<RelationId> ids, UnaryOperator<Expr> change) {
     return switch (plan) {
       case Rel.Scan scan -> new Rel.Scan(ids.apply(scan.relation()), scan.types());
       case Rel.Values(var rows, var types) ->

@@ -90,6 +90,10 @@ public sealed interface Statement {
           discards,
           repeats);
     }
+
+    public Replace with(List<Relation> otherVersions) {
+      return new Replace(otherVersions, replaced, discards, repeats);
+    }
   }
 
   /** What statements call a relation. */

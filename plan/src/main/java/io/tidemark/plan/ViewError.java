@@ -12,9 +12,13 @@ import java.util.stream.Stream;
  *
  * @param example one of the rows, as text
  * @param rows how many rows cause it or, in an epoch's changes, how many more do
+ * @param operator the position in the view's graph of the operator that they were on their way to,
+ *     counted from 1. It is 0 if that is not known.
+ * @param confined whether the rows are only counted here, because they are skipped or fail no reads
+ *     but those of their own keys
  */
 public record ViewError(
-    RelationId view, SqlState state, String message, String example, long rows) {
+    RelationId view, SqlState state, String message, String example, long rows, int operator, boolean confined) {
   private static final String UNFINISHED_LOAD = "a table is only partly loaded";
   private static final String BACKLOG =
       "a burst of joined or expiring rows is still being worked off";
@@ -26,6 +30,26 @@ public record ViewError(
   private static final String KEPT_REJECTIONS =
       "CREATE OR REPLACE is needed, since release 0.1.0 cannot take back deleted rejected events";
   private static final String TOO_LARGE = "a join has stopped because it would make more than ";
+
+  public ViewError(RelationId view, SqlState state, String message, String example, long rows) {
+    this(view, state, message, example, rows, 0, false);
+  }
+
+  /** Returns the same error as one of another view or operator. */
+  public ViewError at(RelationId otherView, int otherOperator, boolean nowConfined) {
+    return new ViewError(otherView, state, message, example, rows, otherOperator, nowConfined);
+  }
+
+  /** Returns the error after a later change of it. */
+  public ViewError plus(ViewError change) {
+    return new ViewError(
+        view, state, message, change.rows > 0 ? change.example : example, rows + change.rows, operator, confined);
+  }
+
+  /** Returns whether it counts rows, and not a state of the view. */
+  public boolean isOfRows() {
+    return !passes() && !lastsForGood();
+  }
 
   /** Counts the shards' tables that a building view has begun to load and not finished. */
   public static ViewError unfinishedLoads(RelationId view, long tables) {
@@ -68,15 +92,13 @@ public record ViewError(
         1);
   }
 
-  /** Returns an epoch's errors, after one for each view that its catalog has suspended. */
+  /** Returns an epoch's errors that fail all reads, after one for each view that its catalog has suspended. */
   public static List<ViewError> withSuspensions(List<ViewError> errors, Catalog catalog) {
-    return catalog.suspended().isEmpty()
-        ? errors
-        : Stream.concat(
-                catalog.suspended().entrySet().stream()
-                    .map(view -> suspended(view.getKey(), view.getValue())),
-                errors.stream())
-            .toList();
+    return Stream.concat(
+            catalog.suspended().entrySet().stream()
+                .map(view -> suspended(view.getKey(), view.getValue())),
+            errors.stream().filter(error -> !error.confined))
+        .toList();
   }
 
   /** Says that a view is no longer kept up to date. */
@@ -128,6 +150,6 @@ public record ViewError(
     return new SqlException(
         state,
         "%s in materialized view \"%s\"%s"
-            .formatted(message, viewName, example.isEmpty() ? "" : ", for row " + example));
+            .formatted(message, viewName, example.isEmpty() ? "" : ", for row " + EventNotes.textOf(example) + EventNotes.blame(example)));
   }
 }

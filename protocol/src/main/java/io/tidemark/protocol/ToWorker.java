@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import java.util.SortedMap;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
@@ -50,6 +51,7 @@ public sealed interface ToWorker {
    *
    * @param generation the current one, which may be later than the commit's
    * @param relations those with ids below {@code nextRelation} that some readable epoch has
+   * @param keptParts for other relations, the parts that later versions of them still use
    */
   record Committed(
       long generation,
@@ -58,6 +60,7 @@ public sealed interface ToWorker {
       long floor,
       long[] pins,
       int nextRelation,
-      SortedSet<RelationId> relations)
+      SortedSet<RelationId> relations,
+      SortedMap<RelationId, List<Integer>> keptParts)
       implements ToWorker {}
 }

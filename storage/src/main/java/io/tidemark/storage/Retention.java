@@ -11,7 +11,7 @@ import java.util.function.Predicate;
  *     of deltas contains this very stamp.
  * @param floor every epoch from this one on stays readable
  * @param pins so do these, which are sorted
- * @param isDropped tells the relations that no readable epoch has and whose tables can go
+ * @param isDropped tells the tables that no readable epoch has a use for
  */
 public record Retention(
-    Stamp committed, long floor, long[] pins, Predicate<RelationId> isDropped) {}
+    Stamp committed, long floor, long[] pins, Predicate<TableId> isDropped) {}

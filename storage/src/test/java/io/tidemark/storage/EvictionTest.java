@@ -33,7 +33,7 @@ class EvictionTest {
   private final TestNode node = new TestNode(simulation, "a", LIMITS);
   private Stamp head = Stamp.ORIGIN;
   private long[] pins = {};
-  private Predicate<RelationId> isDropped = _ -> false;
+  private Predicate<TableId> isDropped = _ -> false;
   private long peakMemory;
 
   EvictionTest() {
@@ -108,7 +108,7 @@ class EvictionTest {
     write(STOCK, KEYS, "old");
     assertThat(needsDisk(PRICES, FIRST)).isTrue();
 
-    isDropped = STOCK.relation()::equals;
+    isDropped = table -> table.relation().equals(STOCK.relation());
     write(PRICES, List.of("lamp"), "5");
     settle();
     assertThat(Rows.scan(latest().inMemory(), PRICES)).hasSize(201);

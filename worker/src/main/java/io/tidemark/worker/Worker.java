@@ -1,5 +1,6 @@
 package io.tidemark.worker;
 
+import io.tidemark.dataflow.graph.ViewGraph;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -318,10 +319,11 @@ public final class Worker {
                 notice.stamp(),
                 notice.floor(),
                 notice.pins(),
-                relation ->
-                    relation.value() >= Catalog.FIRST_USER_ID
-                        && relation.value() < notice.nextRelation()
-                        && !notice.relations().contains(relation)));
+                table ->
+                    table.relation().value() >= Catalog.FIRST_USER_ID
+                        && table.relation().value() < notice.nextRelation()
+                        && !notice.relations().contains(table.relation())
+                        && !notice.keptParts().getOrDefault(table.relation(), List.of()).contains(ViewGraph.ownPart(table))));
       }
       inGeneration(current -> current.committed(notice));
     }

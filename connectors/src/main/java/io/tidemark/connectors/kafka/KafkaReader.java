@@ -83,8 +83,9 @@ final class KafkaReader implements SourceReader {
     Slicer slicer =
         slicers.computeIfAbsent(Thread.currentThread(), _ -> new Slicer(budget, decoders.get()));
     try {
+      slicer.positions.begin(sink);
       int count = decode(slicer, maxEvents, sink);
-      slicer.decoder().flush(sink::events);
+      slicer.decoder().flush(slicer.positions::events);
       return count;
     } finally {
       if (slicer.release() > 2 * BYTES_PER_POLL) {
@@ -105,7 +106,7 @@ final class KafkaReader implements SourceReader {
       try {
         slicer.cut(order, maxEvents - count, maxBytes);
         partitions.checkIn(order, slicer);
-        slicer.decode(order.partition().index, sink);
+        slicer.decode(order.partition().index, slicer.positions);
       } catch (UnreadableLog e) {
         partitions.fail(e.inPartition(order.partition().index));
         break;

@@ -62,6 +62,8 @@ final class Slicer {
 
   long nextMillis;
 
+  final RowPositions positions = new RowPositions();
+
   private final ReadBudget budget;
   private final RecordDecoder decoder;
   private final byte[] window = new byte[WINDOW_BYTES];
@@ -123,6 +125,7 @@ final class Slicer {
     } else if (count > 0) {
       record.at = firstByte;
       for (int i = 0; i < count && record.next(); i++) {
+        positions.add(partition, record.offset);
         decoder.add(partition, record, sink);
       }
       decoder.settle(partition, record, sink);

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.marketplace;
 
+import io.tidemark.types.InvariantViolation;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
@@ -73,7 +74,8 @@ final class MarketplaceReader implements SourceReader {
             Thread.currentThread(),
             _ -> new Rows(new ArrayList<>(), Batch.vectorsOf(source.types())));
     int count = 0;
-    for (Claim claim : claim(maxEvents, Math.min(horizonMillis, clock.wallMillis()))) {
+    List<Claim> claims = claim(maxEvents, Math.min(horizonMillis, clock.wallMillis()));
+    for (Claim claim : claims) {
       for (long offset = claim.from; offset < claim.to; offset++) {
         if (count == rows.events.size()) {
           rows.events.add(new Event());
@@ -89,9 +91,20 @@ final class MarketplaceReader implements SourceReader {
       for (int column : wanted) {
         fill(rows, column, count);
       }
-      sink.events(new Batch(rows.vectors, count));
+      sink.events(new Batch(rows.vectors, count), row -> positionOf(row, claims));
     }
     return count;
+  }
+
+  private static Position positionOf(int row, List<Claim> claims) {
+    long left = row;
+    for (Claim claim : claims) {
+      if (left < claim.to - claim.from) {
+        return new Position(claim.partition, claim.from + left);
+      }
+      left -= claim.to - claim.from;
+    }
+    throw new InvariantViolation("row " + row + " is of no claim");
   }
 
   private synchronized List<Claim> claim(int maxEvents, long untilMillis) {

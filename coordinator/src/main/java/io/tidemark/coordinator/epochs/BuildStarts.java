@@ -130,7 +130,7 @@ final class BuildStarts {
     Set<Count> counted = build.predecessorOf(view.id()).map(this::countsOf).orElse(Set.of());
     SortedMap<RelationId, long[]> own = new TreeMap<>();
     starts.put(view.id(), own);
-    for (RelationId source : view.reads()) {
+    for (RelationId source : view.backfills()) {
       if (sources.containsKey(source)) {
         if (Builds.isReplayed(catalog, source)) {
           own.put(source, replayStart(view, source, counted));
@@ -263,7 +263,7 @@ final class BuildStarts {
   }
 
   private List<Long> startOf(Relation.View view, RelationId source) {
-    if (view.building()) {
+    if (view.building() && view.backfills().contains(source)) {
       return boxed(requireNonNull(of(view).get(source)));
     }
     List<Long> offsets = new ArrayList<>(view.starts().getOrDefault(source, List.of()));

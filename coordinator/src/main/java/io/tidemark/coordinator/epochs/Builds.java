@@ -80,6 +80,7 @@ final class Builds {
     for (Relation.View view : building) {
       Course course = started.computeIfAbsent(view.id(), _ -> start(catalog, view, sources));
       if (course != null) {
+        boolean inherits = view.inheritance() != null;
         boolean readsTables = view.reads().stream().anyMatch(input -> !isReplayed(catalog, input));
         // Users' tables lie in one shard, so there is nothing to spread over epochs.
         boolean spread =
@@ -87,7 +88,7 @@ final class Builds {
                 .anyMatch(input ->
                     !isReplayed(catalog, input) && !(catalog.get(input) instanceof Relation.Table));
         int to =
-            spread || (readsTables && shardsPerLoad == 0)
+            spread || inherits || (readsTables && shardsPerLoad == 0)
                 ? Math.min(shards, course.loadedShards + shardsPerLoad)
                 : shards;
         loads.add(new EpochPlan.Load(view.id(), course.loadedShards, to));
@@ -103,7 +104,7 @@ final class Builds {
     List<EpochPlan.Replay> replays = new ArrayList<>();
     started.forEach((view, build) -> {
       if (isReplayed(catalog, source)
-          && ((Relation.View) catalog.get(view)).reads().contains(source)) {
+          && ((Relation.View) catalog.get(view)).backfills().contains(source)) {
         long[] starts =
             Offsets.extend(build.starts.getOrDefault(source, new long[0]), progress.origins());
         long[] committed = state.history().latest().replayOffsets(view, source);
@@ -116,7 +117,7 @@ final class Builds {
   /** Returns where the started views that read a source begin. Offsets that they lack are 0. */
   List<long[]> startsOf(Catalog catalog, RelationId source) {
     return started.entrySet().stream()
-        .filter(build -> ((Relation.View) catalog.get(build.getKey())).reads().contains(source))
+        .filter(build -> ((Relation.View) catalog.get(build.getKey())).backfills().contains(source))
         .map(build -> build.getValue().starts.getOrDefault(source, new long[0]))
         .toList();
   }
@@ -285,7 +286,7 @@ final class Builds {
   private static List<RelationId> sourcesOf(Catalog catalog, Relation.View view) {
     return SourceWatch.sourcesOf(catalog).stream()
         .map(Relation::id)
-        .filter(view.reads()::contains)
+        .filter(view.backfills()::contains)
         .toList();
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.ViewError;
+import io.tidemark.plan.ViewErrors;
 import io.tidemark.protocol.BuildProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
@@ -169,24 +170,9 @@ final class EpochSummary {
   }
 
   private List<ViewError> errors() {
-    Map<List<Object>, ViewError> byCause = new LinkedHashMap<>();
-    Stream.concat(
-            previous.errors().stream(),
-            results.stream().flatMap(result -> result.errors().stream()))
-        .forEach(error ->
-            byCause.merge(
-                List.of(error.view(), error.state(), error.message()),
-                error,
-                (a, b) ->
-                    new ViewError(
-                        a.view(),
-                        a.state(),
-                        a.message(),
-                        b.rows() > 0 ? b.example() : a.example(),
-                        a.rows() + b.rows())));
-    return byCause.values().stream()
-        .filter(error -> !planned.catalog().suspended().containsKey(error.view()))
-        .filter(error -> error.rows() != 0 && planned.catalog().find(error.view()).isPresent())
-        .toList();
+    return ViewErrors.after(
+        previous.errors(),
+        results.stream().flatMap(result -> result.errors().stream()).toList(),
+        planned.catalog());
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.state;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Build;
@@ -334,7 +335,10 @@ public final class ClusterState {
   private void startBuild(LogRecord.StartBuild start) {
     Catalog catalog = history.newestCatalog();
     if (catalog.find(start.view()).orElse(null) instanceof Relation.View view && view.building()) {
-      history.define(catalog.updating(view.startingAt(start.starts())));
+      Map<RelationId, List<Long>> starts = new TreeMap<>(view.starts());
+      starts.keySet().removeAll(view.backfills());
+      starts.putAll(start.starts());
+      history.define(catalog.updating(view.startingAt(starts)));
       start.gaps().forEach(this::addGaps);
     }
   }
@@ -361,7 +365,16 @@ public final class ClusterState {
   }
 
   private void suspend(RelationId id, String reason, List<Reply> replies) {
-    for (Relation relation : history.newestCatalog().withDependents(id)) {
+    Catalog before = history.newestCatalog();
+    List<RelationId> stopping = before.withDependents(id).stream().map(Relation::id).toList();
+    List<RelationId> doomed =
+        before.userRelations().stream()
+            .filter(relation ->
+                stopping.contains(relation.id())
+                    || (relation instanceof Relation.View view && stopping.stream().anyMatch(view::follows)))
+            .map(Relation::id)
+            .toList();
+    for (Relation relation : doomed.stream().map(before::get).toList()) {
       if (relation.building()) {
         String name = history.newestCatalog().find(id).orElse(relation).name();
         Outcome.Failed failure =
@@ -379,7 +392,7 @@ public final class ClusterState {
     for (Build build : catalog.builds()) {
       Catalog now = history.newestCatalog();
       if (build.mayBeWritten()
-          && (build.adds().contains(id) || Transactions.tryCommit(now, build.id()).isEmpty())) {
+          && (!Collections.disjoint(build.adds(), doomed) || Transactions.tryCommit(now, build.id()).isEmpty())) {
         discard(build);
       }
     }

@@ -1,5 +1,8 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.plan.Inheritance;
+import java.util.ArrayList;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
@@ -144,6 +147,14 @@ public final class History {
             .flatMap(Catalog::relations)
             .map(Relation::id)
             .collect(Collectors.toCollection(TreeSet::new));
+    SortedMap<RelationId, List<Integer>> keptParts = new TreeMap<>();
+    catalogs.values().stream()
+        .flatMap(Catalog::views)
+        .flatMap(view -> Stream.ofNullable(view.inheritance()))
+        .flatMap(state -> state.kept().stream().map(Inheritance.Kept::tables))
+        .distinct()
+        .forEach(tables ->
+            tables.parts().forEach(keptParts.computeIfAbsent(tables.owner(), _ -> new ArrayList<>())::add));
     long[] kept = epochs.headMap(floor).keySet().stream().mapToLong(Long::longValue).toArray();
     return new ToWorker.Committed(
         generation,
@@ -152,7 +163,8 @@ public final class History {
         floor,
         kept,
         newestCatalog().nextId(),
-        relations);
+        relations,
+        keptParts);
   }
 
   void define(Catalog catalog) {

@@ -69,7 +69,7 @@ public final class Aggregation {
       table.addEmptyKey();
     }
     if (decoder == null) {
-      decoder = new GroupDecoder(spec, Exprs.allColumns(spec.outputs().size()));
+      decoder = new GroupDecoder(spec, Exprs.allColumns(spec.outputs().size()), false);
     }
     Batch rows = decoder.decode(table.keys(), table.states());
     table.clear();

@@ -1,5 +1,8 @@
 package io.tidemark.dataflow.aggregate;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.accumulator.Accumulator;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.pipeline.RowFailure;
@@ -26,19 +29,51 @@ public final class GroupDecoder {
   private final Vector[] columns;
   private final NavigableMap<Integer, SqlException> errors = new TreeMap<>();
   private final Accumulator.FailureSink onFailure = errors::putIfAbsent;
+
+  /** The state of a group without rows, if the errors of failed rows are to be ignored. */
+  private final byte @Nullable [] emptyState;
+
   private int[] storedRows = {};
   private int[] stateGroups = {};
 
   /** Makes a decoder of some output columns. The others come as empty vectors. */
-  public GroupDecoder(AggregateSpec spec, BitSet wanted) {
+  public GroupDecoder(AggregateSpec spec, BitSet wanted, boolean skipsFailedRows) {
     this.spec = spec;
     groups = new Groups(spec);
+    // Where rows can be retracted, the failed ones are part of the group's count.
+    emptyState = skipsFailedRows && !spec.retractable() ? emptyState(spec) : null;
     keyCodec = KeyCodec.of(spec.keyTypes());
     keyColumns = Batch.vectorsOf(spec.keyTypes());
     stateColumns = Batch.vectorsOf(spec.states().stream().map(AggregateCall::type).toList());
     columns = Batch.vectorsOf(spec.outputTypes());
     wanted.stream().forEach(this::want);
     wantsKeys = wanted.previousSetBit(keyColumns.length - 1) >= 0;
+  }
+
+  private static byte[] emptyState(AggregateSpec spec) {
+    Groups one = new Groups(spec);
+    one.growTo(1);
+    BytesVector state = new BytesVector();
+    one.write(state);
+    return state.bytes(0);
+  }
+
+  /** Returns the states with NULL for each group that has nothing but errors. */
+  private static BytesVector withoutFailedGroups(BytesVector states, byte[] empty) {
+    BytesVector sound = states;
+    for (int row = 0; row < states.size; row++) {
+      int start = states.starts[row];
+      if (!states.nulls[row]
+          && states.lengths[row] > empty.length
+          && Arrays.equals(states.data, start, start + empty.length, empty, 0, empty.length)) {
+        if (sound == states) {
+          sound = new BytesVector();
+          sound.gather(states, IntStream.range(0, states.size).toArray(), states.size);
+        }
+        sound.setNull(row);
+      }
+    }
+    return sound;
   }
 
   private void want(int column) {
@@ -52,7 +87,9 @@ public final class GroupDecoder {
   }
 
   /** Returns a row for each state that is not NULL, valid until the next call. */
-  public Batch decode(BytesVector keys, BytesVector states) {
+  public Batch decode(BytesVector keys, BytesVector stored) {
+    BytesVector states =
+        emptyState == null || spec.keys().isEmpty() ? stored : withoutFailedGroups(stored, emptyState);
     storedRows = Scratch.atLeast(storedRows, states.size);
     stateGroups = Scratch.atLeast(stateGroups, states.size);
     int count = 0;
@@ -65,7 +102,9 @@ public final class GroupDecoder {
     groups.clear();
     groups.growTo(count);
     groups.load(states, stateGroups, wantedStates);
-    groups.reportErrors(onFailure);
+    if (emptyState == null) {
+      groups.reportErrors(onFailure);
+    }
     for (int s = wantedStates.nextSetBit(0); s >= 0; s = wantedStates.nextSetBit(s + 1)) {
       groups.results(s, stateColumns[s], onFailure);
     }

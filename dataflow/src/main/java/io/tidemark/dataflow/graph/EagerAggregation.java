@@ -288,7 +288,8 @@ final class EagerAggregation {
     return column >= firstFact && column < firstFact + factWidth;
   }
 
-  private static boolean isTotal(Expr expr) {
+  /** Returns whether no row can make an expression fail. */
+  static boolean isTotal(Expr expr) {
     boolean own =
         switch (expr) {
           case Expr.Call call ->

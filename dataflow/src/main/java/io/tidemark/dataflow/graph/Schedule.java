@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.graph;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
@@ -61,6 +62,8 @@ public final class Schedule {
   private final Map<Edge.Origin, List<Route>> routesByOrigin = new HashMap<>();
   private final NavigableMap<Integer, List<Task>> tasksByStage;
   private final ViewGraphs graphs;
+  private final Map<Integer, List<Task>> followers = new HashMap<>();
+  private final BitSet following = new BitSet();
   private int channelCount;
 
   public Schedule(Catalog catalog, int shardCount) {
@@ -78,7 +81,7 @@ public final class Schedule {
         .filter(relation -> !catalog.suspended().containsKey(relation.id()))
         .flatMap(graphs::maintaining)
         .forEach(graph -> add(graph, firstStage(graph, catalog)));
-    tasks.forEach(this::addRoutes);
+    tasks.stream().filter(task -> !follows(task)).forEach(this::addRoutes);
     tasksByStage =
         tasks.stream()
             .collect(Collectors.groupingBy(Task::stage, TreeMap::new, Collectors.toList()));
@@ -89,13 +92,18 @@ public final class Schedule {
     List<Task> own = new ArrayList<>();
     tasksByView.put(view.id(), own);
     for (Node node : graph.nodes()) {
-      int stage = firstStage;
-      for (Input input : node.inputs()) {
+      Task owner = ownerOf(view, own.size());
+      int stage = owner == null ? firstStage : owner.stage();
+      for (Input input : owner == null ? node.inputs() : List.<Input>of()) {
         for (Edge edge : input.edges()) {
           stage = Math.max(stage, stageOf(view.id(), edge) + (canStay(edge, input) ? 0 : 1));
         }
       }
       own.add(new Task(tasks.size() + own.size(), graph, own.size(), stage, channelCount));
+      if (owner != null) {
+        followers.computeIfAbsent(owner.number(), _ -> new ArrayList<>()).add(own.getLast());
+        following.set(own.getLast().number());
+      }
       channelCount += node.inputs().size() + (node instanceof Node.Grouping ? 1 : 0);
     }
     tasks.addAll(own);
@@ -110,6 +118,25 @@ public final class Schedule {
                 .anyMatch(relation ->
                     relation instanceof Relation.Source source && Placeholders.occurIn(source));
     return FIRST_SHARD_STAGE + (waits ? 1 : 0);
+  }
+
+  /** Returns the old version's task that keeps a node's state until the view is published. */
+  private @Nullable Task ownerOf(Relation relation, int node) {
+    if (!(relation instanceof Relation.View view && view.building()) || view.inheritance() == null) {
+      return null;
+    }
+    List<Task> earlier = requireNonNull(tasksByView.get(view.inheritance().predecessor()));
+    return view.inheritance().of(node).map(kept -> earlier.get(kept.earlierOperator())).orElse(null);
+  }
+
+  /** Returns whether a task gets no rows and never runs, but passes on the changes of another. */
+  public boolean follows(Task task) {
+    return following.get(task.number());
+  }
+
+  /** Returns the tasks that share a task's state while their views are being built. */
+  public List<Task> followersOf(Task owner) {
+    return followers.getOrDefault(owner.number(), List.of());
   }
 
   private void addRoutes(Task task) {

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.graph;
 
+import io.tidemark.plan.Inheritance;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.join.BoundFilter;
 import io.tidemark.dataflow.pipeline.Exprs;
@@ -44,12 +45,18 @@ final class ViewCompiler {
   /** The nodes that may work in any shard, and so go where their reader wants their rows. */
   private final Set<Integer> movable = new HashSet<>();
 
-  private int nextPart = ViewGraph.FIRST_OPERATOR_PART;
+  private final TableNames tables;
 
   ViewCompiler(Relation.View view, ViewGraphs others, int shardCount) {
     this.shardCount = shardCount;
     this.view = view;
     this.others = others;
+    tables = new TableNames(view);
+  }
+
+  /** Returns where the state of a node of the compiled graph lies. */
+  Inheritance.Tables tablesOf(int node) {
+    return tables.of(node, node == nodes.size() - 1);
   }
 
   ViewGraph compile() {
@@ -102,19 +109,23 @@ final class ViewCompiler {
    * so that one short scan finds them.
    */
   private ViewGraph storedIn(Node.Grouping grouping, Pipeline output) {
+    int last = nodes.size() - 1;
+    Node.Grouping stored = tables.areKept(last) ? grouping : asTable(grouping, last);
+    nodes.set(last, stored);
+    return new ViewGraph(view, List.copyOf(nodes), output, traitsOf(stored).after(output));
+  }
+
+  private Node.Grouping asTable(Node.Grouping grouping, int position) {
     List<Integer> keys = grouping.spec().keys();
     List<Edge> rows = grouping.input().edges();
     Placement placement = ShardKeys.ofGroups(view, rows, keys);
-    Node.Grouping stored =
-        new Node.Grouping(
-            placement instanceof Placement.ByColumns(List<Integer> columns)
-                ? gathered(rows, columns)
-                : new Input(rows, placement),
-            grouping.spec(),
-            new TableId(view.id(), ViewGraph.STORED_PART, keys.size() > 1),
-            grouping.firstSidePart());
-    nodes.set(nodes.size() - 1, stored);
-    return new ViewGraph(view, List.copyOf(nodes), output, traitsOf(stored).after(output));
+    return new Node.Grouping(
+        placement instanceof Placement.ByColumns(List<Integer> columns)
+            ? gathered(rows, columns)
+            : new Input(rows, placement),
+        grouping.spec(),
+        tables.rowsOf(position, keys.size() > 1),
+        grouping.firstSidePart());
   }
 
   private static boolean showsItsLists(Node.Listing listing, Pipeline output) {
@@ -124,15 +135,18 @@ final class ViewCompiler {
 
   /** Makes the lists of a top-N the view's table. */
   private ViewGraph storedIn(Node.Listing listing, Edge output) {
-    nodes.set(
-        nodes.size() - 1,
-        new Node.Listing(
-            listing.input(),
-            listing.topN(),
-            new TableId(view.id(), ViewGraph.STORED_PART, false),
-            listing.reserve(),
-            listing.forgetsLosers()));
+    int last = nodes.size() - 1;
+    nodes.set(last, tables.areKept(last) ? listing : asTable(listing, last));
     return new ViewGraph(view, List.copyOf(nodes), output.pipeline(), output.traits());
+  }
+
+  private Node.Listing asTable(Node.Listing listing, int position) {
+    return new Node.Listing(
+        listing.input(),
+        listing.topN(),
+        tables.rowsOf(position, false),
+        listing.reserve(),
+        listing.forgetsLosers());
   }
 
   /** Stores the rows in the shards where they already are, if their columns tell which. */
@@ -149,7 +163,7 @@ final class ViewCompiler {
     nodes.add(
         new Node.Appending(
             input,
-            new TableId(view.id(), ViewGraph.STORED_PART, !input.key().isEmpty()),
+            tables.rowsOf(nodes.size(), !input.key().isEmpty()),
             newTable(false)));
     return new ViewGraph(
         view, List.copyOf(nodes), Pipeline.identity(input.types()), input.traits());
@@ -157,7 +171,7 @@ final class ViewCompiler {
 
   private ViewGraph stored(Input input) {
     boolean ordered = !input.key().isEmpty();
-    nodes.add(new Node.Storing(input, new TableId(view.id(), ViewGraph.STORED_PART, ordered)));
+    nodes.add(new Node.Storing(input, tables.rowsOf(nodes.size(), ordered)));
     return new ViewGraph(
         view, List.copyOf(nodes), Pipeline.identity(input.types()), input.traits());
   }
@@ -288,8 +302,10 @@ final class ViewCompiler {
     Input input = inPlace.isInPlace() ? inPlace : gathered(rows, aggregate.keys());
     AggregateSpec spec =
         AggregateSpec.of(aggregate, input.traits().retractable()).inLayout(view.layoutVersion());
-    Node.Grouping node = new Node.Grouping(input, spec, newTable(false), nextPart);
-    nextPart += spec.sideTableCount();
+    TableId table = newTable(false);
+    tables.setAside(nodes.size(), spec.sideTableCount());
+    Node.Grouping node = new Node.Grouping(input, spec, table, table.part() + 1);
+    node = tables.heldRows(nodes.size()) ? asTable(node, nodes.size()) : node;
     return add(node, aggregate.types(), traitsOf(node));
   }
 
@@ -396,7 +412,7 @@ final class ViewCompiler {
 
   private TableId newSideTable() {
     TableId table = newTable(false);
-    nextPart++;
+    tables.setAside(nodes.size(), 1);
     return table;
   }
 
@@ -445,6 +461,9 @@ final class ViewCompiler {
                 newTable(true),
                 forgetsLosers)
             : new Node.Ranking(input, topN, newTable(!sifted), forgetsLosers);
+    if (node instanceof Node.Listing listing && tables.heldRows(nodes.size())) {
+      node = asTable(listing, nodes.size());
+    }
     boolean onePerPartition = topN.ranking() == Rel.Ranking.ROW_NUMBER && topN.limit() == 1;
     return add(
         node,
@@ -490,7 +509,7 @@ final class ViewCompiler {
   /** A view that skips loses a group for good when its result fails. */
   private boolean climbs(Rel.TopN topN, List<Edge> rows) {
     return rows.size() == 1
-        && !(Node.Ranking.letsLosersReturn(topN) && view.layoutVersion() > 0)
+        && !(Node.Ranking.letsLosersReturn(topN) && (view.layoutVersion() > 0 || view.inheritance() != null))
         && !SkippedRows.areKept(view)
         && rows.getFirst().origin() instanceof Edge.Upstream(int node)
         && nodes.get(node) instanceof Node.Grouping grouping
@@ -529,6 +548,6 @@ final class ViewCompiler {
   }
 
   private TableId newTable(boolean ordered) {
-    return new TableId(view.id(), nextPart++, ordered);
+    return tables.next(nodes.size(), ordered);
   }
 }

@@ -24,6 +24,11 @@ public record ViewGraph(Relation relation, List<Node> nodes, Pipeline output, Tr
   /** More than a view has parts. Tables that a node may lack lie multiples of this further on. */
   private static final int PARTS = 1 << 20;
 
+  /** Returns the part of the node's own table that a table goes with. */
+  public static int ownPart(TableId table) {
+    return table.part() % PARTS;
+  }
+
   /** Returns the table that says since when the node with this table has been behind. */
   public static TableId lagTable(TableId own) {
     return new TableId(own.relation(), own.part() + PARTS, false);

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.graph.Schedule;
+import java.util.function.Function;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.layout.RowReader;
@@ -22,6 +24,7 @@ final class Audience {
   private final Wiring wiring;
   private final List<Route> listening = new ArrayList<>();
   private final List<Partial> partial = new ArrayList<>();
+  private final List<Follower> followers = new ArrayList<>();
 
   /** Routes that hear only of the stored rows with some keys. */
   private record Partial(Audience audience, Predicate<byte[]> keys) {
@@ -32,6 +35,9 @@ final class Audience {
     }
   }
 
+  /** A task of a view's next version that shows the same table in its own way, to its own routes. */
+  record Follower(Schedule.Task task, StoredRows rows, Audience audience) {}
+
   Audience(Wiring wiring) {
     this.wiring = wiring;
   }
@@ -40,6 +46,7 @@ final class Audience {
   void tuneIn(List<Route> routes, Predicate<RelationId> views) {
     listening.clear();
     partial.clear();
+    followers.clear();
     for (Route route : routes) {
       if (views.test(route.view())) {
         listening.add(route);
@@ -51,8 +58,19 @@ final class Audience {
     partial.add(new Partial(audience, keys));
   }
 
+  /** Lets a follower hear of stored rows. A runner that publishes others has to tell it itself. */
+  void add(Follower follower) {
+    if (follower.audience.isListening()) {
+      followers.add(follower);
+    }
+  }
+
+  List<Follower> followers() {
+    return followers;
+  }
+
   boolean isListening() {
-    return !listening.isEmpty() || !partial.isEmpty();
+    return !listening.isEmpty() || !partial.isEmpty() || !followers.isEmpty();
   }
 
   /** Passes on changes of rows that are not stored. */
@@ -74,10 +92,13 @@ final class Audience {
 
   /** Passes on changes of rows whose stored keys follow from their columns. */
   void publish(Batch rows, StoredLayout layout) {
+    publish(rows, layout.relation().types(), layout::keysOf);
+  }
+
+  void publish(Batch rows, List<SqlType> types, Function<Batch, BytesVector> keysOf) {
     publish(rows);
     for (Partial some : partial) {
-      List<SqlType> types = layout.relation().types();
-      int[] chosen = some.rowsAmong(layout.keysOf(rows));
+      int[] chosen = some.rowsAmong(keysOf.apply(rows));
       some.audience.publish(
           new RowPicker(types, Exprs.allColumns(types.size())).pick(rows, chosen, chosen.length));
     }
@@ -94,6 +115,12 @@ final class Audience {
   }
 
   private void send(RowReader reader, BytesVector keys, BytesVector values, int sign) {
+    for (Follower follower : followers) {
+      follower.audience.send(follower.rows.reader(), keys, values, sign);
+    }
+    if (listening.isEmpty() && partial.isEmpty()) {
+      return;
+    }
     Batch rows = reader.read(keys, values);
     publish(sign > 0 ? rows : retracted(rows));
     for (RowReader.FailedRow row : reader.failures()) {

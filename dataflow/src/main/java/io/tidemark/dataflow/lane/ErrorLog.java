@@ -1,5 +1,10 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.regex.Pattern;
+import io.tidemark.dataflow.graph.Schedule;
+import io.tidemark.plan.EventNotes;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.ViewError;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
@@ -26,17 +31,53 @@ import java.util.stream.Stream;
 final class ErrorLog {
   private static final int MAX_EXAMPLE_CHARS = 500;
 
-  private record Cause(RelationId view, SqlState state, String message) {}
+  private static final Pattern QUOTED = Pattern.compile("(?s)\".*\"");
 
-  private final Map<Cause, ViewError> errors = new LinkedHashMap<>();
+  private record Cause(RelationId view, SqlState state, String message, int operator, boolean confined) {}
 
-  private final List<ViewError> conditions = new ArrayList<>();
+  private final Map<Cause, ViewError> errors;
+
+  private final List<ViewError> conditions;
   private final Predicate<RelationId> skipping;
   private final BiConsumer<RelationId, Batch> skipped;
+  private final ErrorLog lane;
+  private final Schedule.@Nullable Task task;
+  private @Nullable IntFunction<String> eventNames;
 
   ErrorLog(Predicate<RelationId> skipping, BiConsumer<RelationId, Batch> skipped) {
     this.skipping = skipping;
     this.skipped = skipped;
+    errors = new LinkedHashMap<>();
+    conditions = new ArrayList<>();
+    lane = this;
+    task = null;
+  }
+
+  private ErrorLog(ErrorLog lane, Schedule.Task task) {
+    this.lane = lane;
+    this.task = task;
+    skipping = lane.skipping;
+    skipped = lane.skipped;
+    errors = lane.errors;
+    conditions = lane.conditions;
+  }
+
+  /** Returns the same log for what happens in one task, or on the way to it. */
+  ErrorLog at(Schedule.Task where) {
+    return new ErrorLog(this, where);
+  }
+
+  /** Says how to name each row's event, while the lane passes on a batch of events. */
+  void nameEventsBy(@Nullable IntFunction<String> names) {
+    eventNames = names;
+  }
+
+  /** Returns a row's error with the name of its event, if the row is one. */
+  SqlException blamingEvent(SqlException error, int row) {
+    IntFunction<String> names = lane.eventNames;
+    return names == null
+        ? error
+        : new SqlException(error.state(), EventNotes.add(error.getMessage(), names.apply(row)));
   }
 
   boolean skips(RelationId view) {
@@ -46,30 +87,54 @@ final class ErrorLog {
   /** Counts a state of the view that no row causes, and that cannot be skipped. */
   void addCondition(ViewError change) {
     if (change.rows() != 0) {
-      conditions.add(change);
+      // A kept table goes by the id of the version that made it.
+      conditions.add(task == null ? change : change.at(task.view(), operator(), false));
     }
   }
 
+  /** Takes a row that the view cannot be right without, unless it skips such rows. */
   void add(RelationId view, SqlException error, Supplier<String> row, long weight) {
     if (skips(view)) {
+      String reason = shortened(EventNotes.textOf(error.getMessage()));
       Vector[] columns =
-          Stream.of(error.state().code(), error.getMessage(), row.get())
-              .map(text -> TextFormat.parse(SqlType.TEXT, shortened(text)))
+          Stream.of(error.state().code(), reason, example(error, row))
+              .map(text -> TextFormat.parse(SqlType.TEXT, text))
               .toArray(Vector[]::new);
       skipped.accept(view, new Batch(columns, 1, new long[] {weight}));
-      return;
     }
+    count(view, error, row, weight, skips(view));
+  }
+
+  /** Counts a row whose error is stored under its key. */
+  void addConfined(RelationId view, SqlException error, Supplier<String> row, long weight) {
+    count(view, error, row, weight, true);
+  }
+
+  private void count(
+      RelationId view, SqlException error, Supplier<String> row, long weight, boolean confined) {
     // What follows a colon quotes the value, which would make a cause of each bad row.
-    String message = error.getMessage().split(": ", 2)[0];
+    String whole = EventNotes.textOf(error.getMessage()).split(": ", 2)[0];
+    // So do values in quotes, and a view may go on for ever with rows that are confined.
+    String message = confined ? QUOTED.matcher(shortened(whole)).replaceAll("...") : whole;
     errors.compute(
-        new Cause(view, error.state(), message),
+        new Cause(view, error.state(), message, operator(), confined),
         (_, old) -> {
           long rows = weight + (old == null ? 0 : old.rows());
           // A row that is being retracted is no example of what is still wrong.
           boolean keepsExample = old != null && (old.rows() > 0 || weight < 0);
-          String example = old != null && keepsExample ? old.example() : shortened(row.get());
-          return rows == 0 ? null : new ViewError(view, error.state(), message, example, rows);
+          String example = old != null && keepsExample ? old.example() : example(error, row);
+          return rows == 0
+              ? null
+              : new ViewError(view, error.state(), message, example, rows, operator(), confined);
         });
+  }
+
+  private int operator() {
+    return task == null ? 0 : task.index() + 1;
+  }
+
+  private static String example(SqlException error, Supplier<String> row) {
+    return EventNotes.add(shortened(row.get()), EventNotes.eventOf(error.getMessage()));
   }
 
   /** Returns a row as text, without the columns that nothing needed and so were left empty. */

@@ -89,7 +89,7 @@ final class GroupSender extends Sender {
         .addFailed(
             keyed,
             IntStream.range(0, keyed.size())
-                .mapToObj(row -> failed.get(keys.inputRow(row)).error())
+                .mapToObj(row -> confine(rows, failed.get(keys.inputRow(row))))
                 .toList());
     for (RowFailure keyless : keys.failures()) {
       fail(rows, failed.get(keyless.row()).row(), keyless.error());

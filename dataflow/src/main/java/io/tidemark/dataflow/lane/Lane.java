@@ -1,5 +1,8 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.function.IntFunction;
+import java.util.HashMap;
+import java.util.Map;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.exchange.BlockReader;
@@ -38,6 +41,7 @@ public final class Lane implements Dataflow {
   private final BitSet due = new BitSet();
   private final Wiring wiring;
   private final Audience audience;
+  private final Map<Integer, Audience.Follower> followers = new HashMap<>();
   private final RejectionSweep rejectionSweep;
 
   /** Other threads read this without waiting, and may see an earlier task. */
@@ -74,6 +78,17 @@ public final class Lane implements Dataflow {
   public void ingest(RelationId source, Batch events, Predicate<RelationId> views) {
     audience.tuneIn(schedule.routesFrom(new Edge.Events(source)), views);
     audience.publish(events);
+  }
+
+  @Override
+  public void ingest(
+      RelationId source, Batch events, Predicate<RelationId> views, IntFunction<String> names) {
+    wiring.errors.nameEventsBy(names);
+    try {
+      ingest(source, events, views);
+    } finally {
+      wiring.errors.nameEventsBy(null);
+    }
   }
 
   @Override
@@ -129,6 +144,13 @@ public final class Lane implements Dataflow {
    * whether it has work left.
    */
   private boolean visit(Schedule.Task task, int shard, ShardWriter state, EpochContext epoch) {
+    if (schedule.follows(task)) {
+      if (!schedule.routesFrom(task).isEmpty()) {
+        loaderOf(task, shard, state, epoch).advance(() -> followerOf(task).rows());
+        wakeReadersOf(task);
+      }
+      return false;
+    }
     wiring.drainDirectCombiner(task);
     boolean sweeping =
         task.view().equals(SystemRelations.REJECTED_EVENTS.id())
@@ -146,12 +168,22 @@ public final class Lane implements Dataflow {
     if (task.isStored() && index.backfilling(epoch).get(task.number())) {
       loaderOf(task, shard, state, epoch).advance(() -> NodeRunners.rowsOf(task));
     }
+    wakeReadersOf(task);
+    return sweeping || hasBacklog(task, state);
+  }
+
+  private void wakeReadersOf(Schedule.Task task) {
     for (Route route : schedule.routesFrom(task)) {
       if (route.direct()) {
         due.set(route.task().number());
       }
     }
-    return sweeping || hasBacklog(task, state);
+  }
+
+  private Audience.Follower followerOf(Schedule.Task task) {
+    return followers.computeIfAbsent(
+        task.number(),
+        _ -> new Audience.Follower(task, NodeRunners.rowsOf(task), new Audience(wiring)));
   }
 
   /** Tunes in the views over rejected events, and fails those that can only add rows. */
@@ -213,6 +245,13 @@ public final class Lane implements Dataflow {
       audience.tuneIn(schedule.routesFrom(task), _ -> true);
     }
 
+    for (Schedule.Task other : schedule.followersOf(task)) {
+      if (!schedule.routesFrom(other).isEmpty()) {
+        Audience.Follower follower = followerOf(other);
+        loaderOf(other, shard, state, epoch).tuneIn(follower.audience());
+        audience.add(follower);
+      }
+    }
     Passes.forEach(
         task.node(),
         inputs,

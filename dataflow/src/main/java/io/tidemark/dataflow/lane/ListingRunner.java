@@ -1,5 +1,11 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.HashMap;
+import java.util.Map;
+import io.tidemark.plan.Rel;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.codec.KeyCodec;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.graph.Schedule;
@@ -24,7 +30,8 @@ final class ListingRunner implements NodeRunner {
   }
 
   private final Lists lists;
-  private final BiConsumer<Batch, Audience> publisher;
+  private final Schedule.Task task;
+  private final Map<Integer, BiConsumer<Batch, Audience>> publishers = new HashMap<>();
 
   ListingRunner(Schedule.Task task, Node.Listing node, @Nullable PartitionRows kept) {
     Losers losers =
@@ -37,12 +44,32 @@ final class ListingRunner implements NodeRunner {
         node.appends() && SingleLeader.suits(node.topN())
             ? new SingleLeader(node.topN(), node.table())::process
             : new ListedTopN(node.topN(), node.table(), losers)::process;
+    this.task = task;
+  }
+
+  private static BiConsumer<Batch, Audience> publisherOf(Schedule.Task task) {
     if (task.isStored()) {
       PipelineRunner columns = new PipelineRunner(task.graph().output());
       StoredLayout layout = StoredLayout.of(task.graph());
-      publisher = (rows, audience) -> audience.publish(columns.run(rows), layout);
-    } else {
-      publisher = (rows, audience) -> audience.publish(rows);
+      return (rows, audience) -> audience.publish(columns.run(rows), layout);
+    }
+    Rel.TopN topN = ((Node.Listing) task.node()).topN();
+    List<SqlType> types = topN.types();
+    return (rows, audience) ->
+        audience.publish(
+            rows,
+            types,
+            all -> {
+              BytesVector keys = new BytesVector();
+              KeyCodec.of(types, topN.partition()).encode(all, keys);
+              return keys;
+            });
+  }
+
+  private void publish(Batch rows, Schedule.Task as, Audience audience) {
+    publishers.computeIfAbsent(as.number(), _ -> publisherOf(as)).accept(rows, audience);
+    for (Audience.Follower follower : audience.followers()) {
+      publish(rows, follower.task(), follower.audience());
     }
   }
 
@@ -51,6 +78,6 @@ final class ListingRunner implements NodeRunner {
     lists.process(
         inputs.getFirst(),
         turn.state(),
-        audience.isListening() ? rows -> publisher.accept(rows, audience) : null);
+        audience.isListening() ? rows -> publish(rows, task, audience) : null);
   }
 }

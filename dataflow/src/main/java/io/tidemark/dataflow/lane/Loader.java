@@ -132,7 +132,7 @@ record Loader(
 
   private static BytesVector progressKey(TableId table) {
     BytesVector key = new BytesVector();
-    key.add(table.relation().toString());
+    key.add(table.relation() + (table.part() == ViewGraph.STORED_PART ? "" : " " + table.part()));
     return key;
   }
 }

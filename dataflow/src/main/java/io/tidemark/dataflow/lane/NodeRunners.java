@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.topn.ListReader;
+import io.tidemark.plan.SkippedRows;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.graph.Edge;
@@ -60,7 +62,7 @@ record NodeRunners(
           new OperatorRunner(
               node, (inputs, _, output) -> output.accept(inputs.getFirst().repeated(node.times())));
       case Node.Appending node -> new AppendingRunner(node);
-      case Node.Storing node -> new StoringRunner(node);
+      case Node.Storing node -> new StoringRunner(node, SkippedRows.viewOf(task.view()).isPresent());
       case Node.Joining node -> join(task.view(), node);
       case Node.Sifting node when node.input().placement() instanceof Placement.Funnelled ->
           new OperatorRunner(node, new CandidateFunnel(node.topN(), node.table()));
@@ -88,7 +90,10 @@ record NodeRunners(
       List<SqlType> types = node.spec().outputTypes();
       return new StoredRows(
           node.table(),
-          new GroupReader(node.spec(), Pipeline.identity(types), Exprs.allColumns(types.size())));
+          new GroupReader(node.spec(), Pipeline.identity(types), Exprs.allColumns(types.size()), SkippedRows.areKept(task.graph().relation())));
+    }
+    if (!task.isStored() && task.node() instanceof Node.Listing node) {
+      return new StoredRows(node.table(), new ListReader(node.topN(), node.table())::read);
     }
     return StoredRows.of(StoredLayout.of(task.graph()));
   }

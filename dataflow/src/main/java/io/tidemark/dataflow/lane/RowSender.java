@@ -92,6 +92,7 @@ final class RowSender extends Sender {
       super.sendFailed(row, weight);
       return;
     }
+    confine(row, weight);
     BytesVector count = new BytesVector();
     Counts.append(count, weight);
     destination.send(new CountedReader(input.types(), input.key()).encode(row), count);

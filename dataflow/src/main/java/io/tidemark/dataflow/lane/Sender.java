@@ -49,7 +49,19 @@ abstract sealed class Sender permits RowSender, GroupSender {
   }
 
   final void fail(Batch rows, int row, SqlException error) {
-    errors.add(view, error, () -> describe(rows, row), rows.weight(row));
+    errors.add(view, errors.blamingEvent(error, row), () -> describe(rows, row), rows.weight(row));
+  }
+
+  /** Counts a row of the input whose error is stored, and returns what to store. */
+  final SqlException confine(Batch rows, RowFailure failure) {
+    int row = failure.row();
+    SqlException error = errors.blamingEvent(failure.error(), row);
+    errors.addConfined(view, error, () -> describe(rows, row), rows.weight(row));
+    return error;
+  }
+
+  final void confine(RowReader.FailedRow row, long weight) {
+    errors.addConfined(view, row.error(), row::key, weight);
   }
 
   /** Returns a row of the input that fails on this edge. */
@@ -58,7 +70,7 @@ abstract sealed class Sender permits RowSender, GroupSender {
         new RowPicker(pipeline.inputTypes(), pipeline.columnsRead())
             .pick(rows, new int[] {failure.row()}, 1);
     return new RowReader.FailedRow(
-        failure.error(), ErrorLog.shortened(describe(rows, failure.row())), one.columns(), 1);
+        errors.blamingEvent(failure.error(), failure.row()), ErrorLog.shortened(describe(rows, failure.row())), one.columns(), 1);
   }
 
   private String describe(Batch rows, int row) {

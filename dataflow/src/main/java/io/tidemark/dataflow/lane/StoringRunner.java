@@ -14,7 +14,11 @@ final class StoringRunner implements NodeRunner {
   private final CountedRows rows;
   private final RowReader reader;
 
-  StoringRunner(Node.Storing node) {
+  /** A view may take back a skipped row that only its earlier version has set aside. */
+  private final boolean lenient;
+
+  StoringRunner(Node.Storing node, boolean lenient) {
+    this.lenient = lenient;
     table = node.table();
     reader = new CountedReader(node.input().types(), node.input().key());
     rows = new CountedRows(node.input().types(), node.input().key());
@@ -25,7 +29,7 @@ final class StoringRunner implements NodeRunner {
     Records records = inputs.getFirst();
     if (records.size() > 0) {
       rows.sum(records.keys, records.values);
-      rows.addSumsTo(turn.state(), table);
+      rows.addSumsTo(turn.state(), table, lenient);
       if (audience.isListening()) {
         audience.publish(reader, rows.summedRows(), rows.summedCounts());
       }

@@ -76,9 +76,7 @@ final class Wiring {
     List<Schedule.Task> tasks = schedule.tasks();
     List<RelationId> ofTasks = tasks.stream().map(Schedule.Task::view).toList();
     List<RelationId> ofRoutes = schedule.routes().stream().map(Route::view).toList();
-    NodeRunners makers =
-        new NodeRunners(schedule, errors, this::reject, limits.fanOut(), shardCount);
-    runners = new Rack<>(budget, ofTasks, task -> makers.of(tasks.get(task)), _ -> {});
+    runners = new Rack<>(budget, ofTasks, task -> newRunner(tasks.get(task)), _ -> {});
     senders = new Rack<>(budget, ofRoutes, this::newSender, _ -> {});
     sendingCombiners =
         new Rack<>(budget, ofTasks, task -> newCombiner(task, false), Combiner::drain);
@@ -189,6 +187,10 @@ final class Wiring {
         .forEach(route -> sender(route, 1).accept(rejection));
   }
 
+  private NodeRunner newRunner(Schedule.Task task) {
+    return new NodeRunners(schedule, errors.at(task), this::reject, limits.fanOut(), shardCount).of(task);
+  }
+
   private Sender newSender(int number) {
     Route route = schedule.routes().get(number);
     if (route.task().node() instanceof Node.Grouping grouping) {
@@ -198,12 +200,12 @@ final class Wiring {
           grouping.partialSpec(),
           rows -> combiners.take(route.task().number(), rows),
           rows -> shippers.take(number, rows),
-          errors);
+          errors.at(route.task()));
     }
     return new RowSender(
         route,
         destination(route.task(), route.input(), route.channel(), route.direct()),
-        errors,
+        errors.at(route.task()),
         () -> requireNonNull(shard));
   }
 

@@ -32,7 +32,7 @@ record ChunkedLayout(Relation relation, TableId table, Placement placement)
 
   @Override
   public RowReader newReader(BitSet wanted) {
-    return new Chunks(relation.types(), keyOrder());
+    return RowReader.of(relation, new Chunks(relation.types(), keyOrder()));
   }
 
   @Override

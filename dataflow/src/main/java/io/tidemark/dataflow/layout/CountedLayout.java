@@ -38,7 +38,7 @@ record CountedLayout(Relation relation, TableId table, Placement placement, List
 
   @Override
   public RowReader newReader(BitSet wanted) {
-    return new CountedReader(relation.types(), keyOrder);
+    return RowReader.of(relation, new CountedReader(relation.types(), keyOrder));
   }
 
   @Override

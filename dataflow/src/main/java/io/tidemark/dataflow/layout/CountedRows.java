@@ -103,12 +103,18 @@ public final class CountedRows {
 
   /** Applies the last {@link #sum} to a table. */
   public void addSumsTo(ShardWriter state, TableId table) {
+    addSumsTo(state, table, false);
+  }
+
+  /** Does the same, and if lenient passes over the removal of rows that are not there. */
+  public void addSumsTo(ShardWriter state, TableId table, boolean lenient) {
     stored.clear();
     state.get(table, summedRows, stored);
     counts.clear();
     for (int row = 0; row < summedRows.size; row++) {
-      Counts.append(
-          counts, Counts.sum(Counts.read(stored, row), Counts.read(summedCounts, row), table));
+      long before = Counts.read(stored, row);
+      long change = Counts.read(summedCounts, row);
+      Counts.append(counts, Counts.sum(before, lenient ? Math.max(change, -before) : change, table));
     }
     state.put(table, summedRows, counts);
   }

@@ -27,10 +27,15 @@ public final class GroupReader implements RowReader.OfSingleRows {
   private final List<FailedRow> failures = new ArrayList<>();
 
   public GroupReader(AggregateSpec spec, Pipeline output, BitSet wanted) {
+    this(spec, output, wanted, false);
+  }
+
+  /** Makes a reader that perhaps goes without the failed rows that an earlier version has stored. */
+  public GroupReader(AggregateSpec spec, Pipeline output, BitSet wanted, boolean skips) {
     keyTypes = spec.keyTypes();
     this.output = output;
     Pipeline narrowed = output.select(wanted.stream().boxed().toList());
-    decoder = new GroupDecoder(spec, narrowed.columnsRead());
+    decoder = new GroupDecoder(spec, narrowed.columnsRead(), skips);
     runner = new PipelineRunner(narrowed);
     this.wanted = wanted.stream().toArray();
     columns = Batch.vectorsOf(output.types());

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.layout;
 
+import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.EventNotes;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -28,6 +30,27 @@ public interface RowReader {
   }
 
   /**
+   * Returns a reader of a view's stored rows. One that skips has no failed rows, although its table
+   * may have some from an earlier version.
+   */
+  static RowReader of(Relation view, RowReader table) {
+    if (!SkippedRows.areKept(view) || ((Relation.View) view).inheritance() == null) {
+      return table;
+    }
+    return new RowReader() {
+      @Override
+      public Batch read(BytesVector keys, BytesVector values) {
+        return table.read(keys, values);
+      }
+
+      @Override
+      public long bytesOf(BytesVector keys, BytesVector values) {
+        return table.bytesOf(keys, values);
+      }
+    };
+  }
+
+  /**
    * A stored row that has an error in place of its values, with its key as text.
    *
    * @param known the row's columns, of which those that depend on the error are empty
@@ -40,7 +63,7 @@ public interface RowReader {
               : view.name();
       return new SqlException(
           error.state(),
-          "%s in materialized view \"%s\", row %s".formatted(error.getMessage(), name, key));
+          "%s in materialized view \"%s\", row %s%s".formatted(EventNotes.textOf(error.getMessage()), name, key, EventNotes.blame(error.getMessage())));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.storage.shard;
 
+import io.tidemark.storage.TableId;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
@@ -183,11 +184,11 @@ public final class ShardState {
   }
 
   /** Frees the versions and the tables that nobody may read any more. */
-  public void collect(Horizon horizon, Predicate<RelationId> isDropped) {
+  public void collect(Horizon horizon, Predicate<TableId> isDropped) {
     unlessFrozen(() -> {
       boolean collected = collector.collect(horizon);
       for (Table table : dropping.isDue() ? tables.all() : List.<Table>of()) {
-        if (isDropped.test(table.id.relation())) {
+        if (isDropped.test(table.id)) {
           directory.dropped(table.id, chain.horizon().number());
           tables.drop(table);
           collected = true;

@@ -1,5 +1,6 @@
 package io.tidemark.worker.sources;
 
+import java.util.function.IntFunction;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.Rejections;
@@ -36,6 +37,15 @@ record Ingestion(
   @Override
   public void events(Batch events) {
     dataflow.ingest(source.id(), events, views);
+  }
+
+  @Override
+  public void events(Batch events, IntFunction<SourceReader.Position> positions) {
+    dataflow.ingest(source.id(), events, views, row -> nameOf(positions.apply(row)));
+  }
+
+  private String nameOf(SourceReader.Position event) {
+    return "source %s, partition %d, offset %d".formatted(source.name(), event.partition(), event.offset());
   }
 
   @Override

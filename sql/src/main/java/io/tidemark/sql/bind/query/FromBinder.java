@@ -224,7 +224,7 @@ final class FromBinder {
     List<Output> visible = binding.inputs().visible(relation, Output.of(relation, columns));
     return new Bound(
         relation.equals(SkippedRows.OF_ALL_VIEWS)
-            ? skippedRows(columns)
+            ? SkippedRowsUnion.of(columns, binding)
             : new Node.Scan(relation.id(), columns),
         namespace(name, alias, visible, primaryKey));
   }
@@ -236,26 +236,9 @@ final class FromBinder {
     return queries.bind(create.query(), Scope.ROOT).materialized(binding);
   }
 
-  private Node skippedRows(List<ColumnRef> columns) {
-    List<Node.Branch> branches = new ArrayList<>();
-    for (Relation.View view : binding.catalog().views().filter(SkippedRows::areKept).toList()) {
-      if (!view.building()) {
-        Relation table = SkippedRows.of(view.id());
-        List<ColumnRef> own = binding.ids().next(table.types());
-        branches.add(
-            new Node.Branch(
-                new Node.Scan(table.id(), own),
-                Exprs.concat(List.of(new Expr.Literal(view.name(), SqlType.TEXT)), own)));
-      }
-    }
-    return branches.isEmpty()
-        ? new Node.Values(List.of(), columns)
-        : new Node.Union(branches, columns);
-  }
-
   private Bound cross(Bound left, Bound right) {
     Node product = join("inner", left, right, List.of());
-    Nodes.checkSize(product);
+Nodes.checkSize(product);
     return new Bound(product, left.names().plus(right.names()));
   }
 

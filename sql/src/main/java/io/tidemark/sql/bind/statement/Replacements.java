@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Definition;
 import io.tidemark.plan.Relation;
@@ -82,7 +83,8 @@ final class Replacements {
       return false;
     }
     if (old instanceof Relation.View before && version instanceof Relation.View after) {
-      return before.plan().equals(after.plan())
+      // The stored plan may have been fitted to state that the view took over.
+      return (before.plan().equals(after.plan()) || isSameQuery(before, after))
           && ViewOptions.shaping(before.options()).equals(ViewOptions.shaping(after.options()))
           && (!discards || ViewOptions.discardHistory(before.options()));
     }
@@ -91,6 +93,14 @@ final class Replacements {
     return words(before.query()).equals(words(after.query()))
         && old.definition().timeZone().equals(version.definition().timeZone())
         && (!discards || ViewOptions.discardHistory(Options.of(before.withOptions())));
+  }
+
+  private static boolean isSameQuery(Relation.View before, Relation.View after) {
+    return parse(before.definition()) instanceof CreateViewContext first
+        && parse(after.definition()) instanceof CreateViewContext second
+        && words(first.query()).equals(words(second.query()))
+        && before.definition().timeZone().equals(after.definition().timeZone())
+        && before.definition().inputs().equals(after.definition().inputs());
   }
 
   private static DefinitionContext parse(Definition definition) {

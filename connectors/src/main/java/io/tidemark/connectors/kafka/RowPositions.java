@@ -1,0 +1,62 @@
+package io.tidemark.connectors.kafka;
+
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.types.Batch;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+/**
+ * Remembers where the records of one poll lie, and which of them were rejected, so that a row can be
+ * traced to its record. It passes on to the poll's sink.
+ */
+final class RowPositions implements SourceReader.Sink {
+  private final Set<SourceReader.Position> rejected = new HashSet<>();
+  private int[] partitions = {};
+  private long[] offsets = {};
+  private int size;
+  private boolean isByRow;
+  private SourceReader.@Nullable Sink sink;
+
+  void begin(SourceReader.Sink target) {
+    sink = target;
+    size = 0;
+    isByRow = false;
+    rejected.clear();
+  }
+
+  void add(int partition, long offset) {
+    if (size == offsets.length) {
+      offsets = Arrays.copyOf(offsets, Math.max(256, 2 * size));
+      partitions = Arrays.copyOf(partitions, offsets.length);
+    }
+    partitions[size] = partition;
+    offsets[size++] = offset;
+  }
+
+  @Override
+  public void events(Batch events) {
+    requireNonNull(sink).events(events, this::positionOf);
+  }
+
+  @Override
+  public void rejected(int partition, long offset, String reason, byte[] payload) {
+    rejected.add(new SourceReader.Position(partition, offset));
+    requireNonNull(sink).rejected(partition, offset, reason, payload);
+  }
+
+  private SourceReader.Position positionOf(int row) {
+    if (!isByRow && !rejected.isEmpty()) {
+      int rows = 0;
+      for (int record = 0; record < size; record++) {
+        if (!rejected.contains(new SourceReader.Position(partitions[record], offsets[record]))) {
+          partitions[rows] = partitions[record];
+          offsets[rows++] = offsets[record];
+        }
+      }
+    }
+    isByRow = true;
+    return new SourceReader.Position(partitions[row], offsets[row]);
+  }
+}

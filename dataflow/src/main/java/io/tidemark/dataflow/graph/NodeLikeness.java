@@ -1,0 +1,132 @@
+package io.tidemark.dataflow.graph;
+
+import io.tidemark.dataflow.aggregate.AggregateSpec;
+import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SkippedRows;
+import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.RelationId;
+import java.lang.reflect.RecordComponent;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+/**
+ * Tells whether a node of a view's new version would have the same state as one of the old version.
+ * It goes through all components of their records, so that no new kind of node or setting can be
+ * overlooked.
+ *
+ * @param earlier for each new node that is kept, the position of the old one
+ */
+record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> earlier) {
+  /** Returns whether they do the same to the same rows, wherever they keep their state. */
+  boolean computeAlike(Node fresh, Node old) {
+    return alike(fresh, old, false);
+  }
+
+  /** Returns whether they also have the same tables, in the same shards and the same form. */
+  boolean storeAlike(Node fresh, Node old) {
+    return alike(fresh, old, true);
+  }
+
+  private boolean alike(@Nullable Object fresh, @Nullable Object old, boolean strictly) {
+    if (fresh == null || old == null) {
+      return fresh == null && old == null;
+    }
+    if (fresh instanceof List<?> first && old instanceof List<?> second) {
+      return first.size() == second.size()
+          && IntStream.range(0, first.size())
+              .allMatch(i -> alike(first.get(i), second.get(i), strictly));
+    }
+    if (!fresh.getClass().equals(old.getClass())) {
+      return false;
+    }
+    return switch (fresh) {
+      case Input input -> inputsAlike(input, (Input) old, strictly);
+      case Edge edge -> edgesAlike(edge, (Edge) old);
+      case Node _ -> componentsAlike((Record) fresh, old, strictly);
+      case Rel _ -> componentsAlike((Record) fresh, old, true);
+      case AggregateSpec _ -> fresh.equals(old);
+      default -> !strictly || fresh.equals(old);
+    };
+  }
+
+  private boolean componentsAlike(Record fresh, Object old, boolean strictly) {
+    try {
+      for (RecordComponent component : fresh.getClass().getRecordComponents()) {
+        Object first = component.getAccessor().invoke(fresh);
+        Object second = component.getAccessor().invoke(old);
+        // The edges say what an operator's inputs are.
+        boolean isInput = fresh instanceof Rel && first instanceof Rel;
+        if (!isInput && !alike(first, second, strictly)) {
+          return false;
+        }
+      }
+      return true;
+    } catch (ReflectiveOperationException e) {
+      throw new InvariantViolation("cannot compare " + fresh.getClass() + ": " + e);
+    }
+  }
+
+  private boolean inputsAlike(Input fresh, Input old, boolean strictly) {
+    return alike(fresh.edges(), old.edges(), strictly)
+        && (!strictly || (fresh.key().equals(old.key()) && fresh.traits().equals(old.traits())));
+  }
+
+  private boolean edgesAlike(Edge fresh, Edge old) {
+    if (fresh.origin() instanceof Edge.Upstream(int node)) {
+      return old.origin() instanceof Edge.Upstream(int oldNode)
+          && earlier.getOrDefault(node, -1) == oldNode
+          && pipelinesAlike(fresh.pipeline(), old.pipeline());
+    }
+    if (fresh.origin().equals(old.origin())) {
+      return pipelinesAlike(fresh.pipeline(), old.pipeline());
+    }
+    if (!(fresh.origin() instanceof Edge.Stored(RelationId id))
+        || !(old.origin() instanceof Edge.Stored(RelationId oldId))
+        || !(catalog.get(id) instanceof Relation.View view && view.follows(oldId))) {
+      return false;
+    }
+    // Both versions of the input show one table, so what the edges take from that must be the same.
+    Relation.View oldView = (Relation.View) catalog.get(oldId);
+    ViewGraph graph = graphs.of(view);
+    ViewGraph oldGraph = graphs.of(oldView);
+    return requireNonNull(view.inheritance())
+            .of(graph.nodes().size() - 1)
+            .filter(last -> last.earlierOperator() == oldGraph.nodes().size() - 1)
+            .isPresent()
+        && SkippedRows.areKept(view) == SkippedRows.areKept(oldView)
+        && (fallible(graph.output()).equals(fallible(oldGraph.output())))
+        && pipelinesAlike(graph.output().then(fresh.pipeline()), oldGraph.output().then(old.pipeline()));
+  }
+
+  /** A row that fails in any column reaches other views as an error. */
+  private static List<Expr> fallible(Pipeline output) {
+    return output.expressions().filter(expr -> !EagerAggregation.isTotal(expr)).toList();
+  }
+
+  private static boolean pipelinesAlike(Pipeline fresh, Pipeline old) {
+    return fresh.steps().size() == old.steps().size()
+        && IntStream.range(0, fresh.steps().size())
+            .allMatch(i ->
+                fresh.steps().get(i).conditions().equals(old.steps().get(i).conditions())
+                    && exprsAlike(fresh.steps().get(i).outputs(), old.steps().get(i).outputs()));
+  }
+
+  /** Lets pass what {@link PlanFitter} does to columns that nothing reads any more. */
+  private static boolean exprsAlike(List<Expr> fresh, List<Expr> old) {
+    return fresh.size() == old.size()
+        && IntStream.range(0, fresh.size()).allMatch(i -> exprAlike(fresh.get(i), old.get(i)));
+  }
+
+  private static boolean exprAlike(Expr fresh, Expr old) {
+    return (PlanFitter.isCaught(fresh) && exprAlike(fresh.children().getFirst(), old))
+        || (fresh.mapChildren(_ -> Exprs.TRUE).equals(old.mapChildren(_ -> Exprs.TRUE))
+            && exprsAlike(fresh.children(), old.children()));
+  }
+}

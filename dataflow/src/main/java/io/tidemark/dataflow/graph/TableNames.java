@@ -1,0 +1,63 @@
+package io.tidemark.dataflow.graph;
+
+import io.tidemark.plan.Inheritance;
+import io.tidemark.plan.Relation;
+import io.tidemark.storage.TableId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+/**
+ * Names the tables of one view's nodes. A node's parts follow those of the node before it, unless it
+ * has kept the tables of an earlier version.
+ */
+final class TableNames {
+  private final Relation.View view;
+  private final Map<Integer, Integer> firstParts = new HashMap<>();
+  private final Map<Integer, Integer> partCounts = new HashMap<>();
+  private int nextPart = ViewGraph.FIRST_OPERATOR_PART;
+
+  TableNames(Relation.View view) {
+    this.view = view;
+  }
+
+  boolean areKept(int node) {
+    return kept(node).isPresent();
+  }
+
+  /** Returns whether a node has kept what was a view's own table. */
+  boolean heldRows(int node) {
+    return kept(node).filter(Inheritance.Tables::holdsRows).isPresent();
+  }
+
+  /** Returns the table of a node that is, or once was, its view's last. */
+  TableId rowsOf(int node, boolean ordered) {
+    return new TableId(of(node, true).owner(), ViewGraph.STORED_PART, ordered);
+  }
+
+  TableId next(int node, boolean ordered) {
+    int taken = partCounts.getOrDefault(node, 0);
+    setAside(node, 1);
+    Inheritance.Tables tables = of(node, false);
+    return new TableId(tables.owner(), tables.firstPart() + taken, ordered);
+  }
+
+  /** Gives a node parts that it names itself. */
+  void setAside(int node, int parts) {
+    firstParts.putIfAbsent(node, nextPart);
+    partCounts.merge(node, parts, Integer::sum);
+    nextPart += parts;
+  }
+
+  Inheritance.Tables of(int node, boolean isLast) {
+    return kept(node)
+        .orElseGet(() ->
+            new Inheritance.Tables(
+                view.id(), firstParts.getOrDefault(node, 0), partCounts.getOrDefault(node, 0), isLast));
+  }
+
+  private Optional<Inheritance.Tables> kept(int node) {
+    return Optional.ofNullable(view.inheritance())
+        .flatMap(state -> state.of(node))
+        .map(Inheritance.Kept::tables);
+  }
+}
