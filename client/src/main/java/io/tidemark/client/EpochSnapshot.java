@@ -118,6 +118,9 @@ final class EpochSnapshot implements Snapshot {
     if (table.id().equals(SystemRelations.SOURCE_GAPS.id())) {
       return CompletableFuture.completedFuture(HistoryRows.sourceGaps(catalog()));
     }
+    if (table.id().equals(SystemRelations.FAILURES.id())) {
+      return CompletableFuture.completedFuture(HistoryRows.failures(heard.epoch(), catalog()));
+    }
     if (table.id().equals(SystemRelations.SESSIONS.id())) {
       return client.sessions().rows();
     }

@@ -1,5 +1,9 @@
 package io.tidemark.client;
 
+import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.ViewError;
+import java.util.HashMap;
+import java.util.Map;
 import static io.tidemark.client.SystemRows.row;
 
 import io.tidemark.plan.Catalog;
@@ -34,6 +38,24 @@ final class HistoryRows {
       }
     }
     return SystemRows.batch(SystemRelations.VIEW_OFFSETS, rows);
+  }
+
+  static Batch failures(CommittedEpoch epoch, Catalog catalog) {
+    Map<RelationId, Long> counts = new HashMap<>();
+    epoch.errors().stream()
+        .filter(ViewError::isOfRows)
+        .forEach(error -> counts.merge(error.view(), error.rows(), Long::sum));
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (Relation relation : catalog.userRelations()) {
+      Long count = counts.getOrDefault(relation.id(), 0L);
+      if (relation instanceof Relation.Source && !relation.building()) {
+        rows.add(row(relation.name(), count, null, null));
+      } else if (relation instanceof Relation.View view && !view.building() && !view.isIndex()) {
+        boolean skips = SkippedRows.areKept(view);
+        rows.add(row(view.name(), null, skips ? null : count, skips ? count : null));
+      }
+    }
+    return SystemRows.batch(SystemRelations.FAILURES, rows);
   }
 
   static Batch sourceGaps(Catalog catalog) {

@@ -56,7 +56,7 @@ public final class StandardConnectors implements Connectors {
     }
     SourceType type =
         switch (options.text("connector")) {
-          case "kafka" -> KafkaSource.of(source.columns(), source.primaryKey(), options);
+          case "kafka" -> KafkaSource.of(source, options);
           case "marketplace" -> {
             if (Upserts.feed(source)) {
               throw SqlException.unsupported("an upsert source with connector = 'marketplace'");

@@ -25,6 +25,8 @@ public final class CatalogChanges {
       case Statement.Create create -> create(catalog, create);
       case Statement.Replace replace -> withLiveState(replace(catalog, replace, errors));
       case Statement.Drop drop -> drop(catalog, drop);
+      case Statement.Rename rename -> rename(catalog, rename);
+      case Statement.AddColumns change -> Alterations.addColumns(catalog, change);
       case Statement.PauseSource pause -> pause(catalog, pause);
       case Statement.ReconnectSource(var source) -> reconnect(catalog, source);
       case Statement.ChangeRights change -> RightsChanges.apply(catalog, change);
@@ -51,7 +53,7 @@ public final class CatalogChanges {
     if (existing == null) {
       refuseIfBeingReplaced(catalog, relation.dependencies());
       refuseIfSuspended(catalog, List.of(relation));
-      return catalog.adding(relation);
+      return catalog.adding(Alterations.fitted(relation, catalog));
     }
     if (create.ifNotExists()) {
       return catalog;
@@ -59,8 +61,30 @@ public final class CatalogChanges {
     if (create.orReplace()) {
       throw existing.building() ? stillBuilding(existing) : changedMeanwhile(relation);
     }
-    throw new SqlException(
-        SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(relation.name()));
+    throw alreadyExists(relation.name());
+  }
+
+  private static SqlException alreadyExists(String name) {
+    return new SqlException(
+        SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(name));
+  }
+
+  private static Catalog rename(Catalog catalog, Statement.Rename rename) {
+    Optional<Relation> found = named(catalog, rename.name());
+    if (found.isEmpty() && rename.ifExists()) {
+      return catalog;
+    }
+    boolean anyKind = rename.kind() == ObjectKind.TABLE || rename.kind() == ObjectKind.INDEX;
+    Relation relation =
+        require(catalog, rename.name(), found.filter(_ -> anyKind).map(ObjectKind::of).orElse(rename.kind()));
+    if (relation.building()) {
+      throw stillBuilding(relation);
+    }
+    refuseIfBeingReplaced(catalog, List.of(relation.id()));
+    if (named(catalog, rename.newName()).isPresent()) {
+      throw alreadyExists(rename.newName());
+    }
+    return catalog.updating(relation.renamed(rename.newName()));
   }
 
   private static Catalog replace(
@@ -81,7 +105,8 @@ public final class CatalogChanges {
         throw stillBuilding(relation);
       }
     }
-    if (!affected.stream().map(Relation::id).toList().equals(replace.replaced())) {
+    if (!affected.stream().map(Relation::id).toList().equals(replace.replaced())
+ || !affected.stream().map(Relation::name).toList().equals(replace.versions().stream().map(Relation::name).toList())) {
       throw changedMeanwhile(replace.versions().getFirst());
     }
     Set<RelationId> inputs = new TreeSet<>();
@@ -136,7 +161,7 @@ public final class CatalogChanges {
             .formatted(ObjectKind.of(relation).noun(), relation.name()));
   }
 
-  private static SqlException changedMeanwhile(Relation relation) {
+  static SqlException changedMeanwhile(Relation relation) {
     return new SqlException(
         SqlState.SERIALIZATION_FAILURE,
         "\"%s\" or what depends on it was changed meanwhile; try again".formatted(relation.name()));

@@ -27,10 +27,15 @@ public record Definition(String sql, List<Input> inputs, String timeZone) {
   /**
    * A relation that a definition names.
    *
+   * @param name as the text has it, which stays when the relation is renamed
    * @param columns those that it had when the definition was written. Later ones stay hidden from
    *     it, so that they cannot change what {@code *} or a bare name means.
    */
   public record Input(RelationId relation, String name, List<Column> columns) {}
+
+  public Optional<Input> input(RelationId relation) {
+    return inputs.stream().filter(input -> input.relation().equals(relation)).findFirst();
+  }
 
   public Optional<Input> input(String name) {
     return inputs.stream().filter(input -> input.name().equals(name)).findFirst();

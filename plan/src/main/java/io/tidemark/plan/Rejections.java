@@ -7,6 +7,9 @@ import io.tidemark.types.Vector;
 
 /** Makes the events of {@link SystemRelations#REJECTIONS}. */
 public final class Rejections {
+  private static final int MAX_REASON_CHARS = 1024;
+  private static final int MAX_PAYLOAD_CHARS = 8192;
+
   private Rejections() {}
 
   public static Batch row(
@@ -15,13 +18,17 @@ public final class Rejections {
     ((BytesVector) row[0]).add(source);
     ((LongVector) row[1]).add(partition);
     ((LongVector) row[2]).add(offset);
-    ((BytesVector) row[3]).add(asText(reason));
-    ((BytesVector) row[4]).add(asText(payload));
+    ((BytesVector) row[3]).add(asText(reason, MAX_REASON_CHARS));
+    ((BytesVector) row[4]).add(asText(payload, MAX_PAYLOAD_CHARS));
     return new Batch(row, 1);
   }
 
   /** PostgreSQL's text cannot hold NUL. */
-  private static String asText(String text) {
-    return text.replace('\0', '\uFFFD');
+  private static String asText(String text, int maxChars) {
+    String kept =
+        text.codePointCount(0, text.length()) <= maxChars
+            ? text
+            : text.substring(0, text.offsetByCodePoints(0, maxChars)) + "...";
+    return kept.replace('\0', '\uFFFD');
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.plan;
 
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.Column;
@@ -37,6 +38,18 @@ public sealed interface Relation {
     return new TreeSet<>();
   }
 
+  /** Returns those of its columns' defaults that say anything, in the columns' order. */
+  default List<ColumnDefault> defaults() {
+    return List.of();
+  }
+
+  /** Returns, for each column that was added at the end, the value that earlier rows have. */
+  default List<Expr.Literal> addedValues() {
+    return defaults().stream().flatMap(each -> Stream.ofNullable(each.earlier())).toList();
+  }
+
+  Relation renamed(String otherName);
+
   /** Returns the relation with other ids, for itself and for what it depends on. */
   Relation renumbered(UnaryOperator<RelationId> ids);
 
@@ -49,6 +62,7 @@ public sealed interface Relation {
    * A replayable stream.
    *
    * @param primaryKey the key columns of an upsert source; empty for a stream that only appends
+   * @param formerNames are on the events that it rejected before it was renamed
    */
   record Source(
       RelationId id,
@@ -58,7 +72,9 @@ public sealed interface Relation {
       Map<String, String> options,
       boolean paused,
       SourceGaps gaps,
-      boolean building)
+      boolean building,
+      List<ColumnDefault> defaults,
+      List<String> formerNames)
       implements Relation {
     /** Makes a source that has skipped nothing. */
     public Source(
@@ -68,25 +84,35 @@ public sealed interface Relation {
         List<Integer> primaryKey,
         Map<String, String> options,
         boolean paused) {
-      this(id, name, columns, primaryKey, options, paused, SourceGaps.NONE, false);
+      this(id, name, columns, primaryKey, options, paused, SourceGaps.NONE, false, List.of(), List.of());
     }
 
     @Override
     public Source renumbered(UnaryOperator<RelationId> ids) {
-      return new Source(ids.apply(id), name, columns, primaryKey, options, paused, gaps, building);
+      return new Source(ids.apply(id), name, columns, primaryKey, options, paused, gaps, building, defaults, formerNames);
     }
 
     @Override
     public Source withBuilding(boolean hidden) {
-      return new Source(id, name, columns, primaryKey, options, paused, gaps, hidden);
+      return new Source(id, name, columns, primaryKey, options, paused, gaps, hidden, defaults, formerNames);
+    }
+
+    @Override
+    public Source renamed(String otherName) {
+      List<String> names = Stream.concat(formerNames.stream(), Stream.of(name)).distinct().toList();
+      return new Source(id, otherName, columns, primaryKey, options, paused, gaps, building, defaults, names);
+    }
+
+    public Source widened(List<Column> all, List<ColumnDefault> allDefaults) {
+      return new Source(id, name, all, primaryKey, options, paused, gaps, building, allDefaults, formerNames);
     }
 
     public Source with(Map<String, String> newOptions, boolean nowPaused) {
-      return new Source(id, name, columns, primaryKey, newOptions, nowPaused, gaps, building);
+      return new Source(id, name, columns, primaryKey, newOptions, nowPaused, gaps, building, defaults, formerNames);
     }
 
     public Source skipping(SourceGaps more) {
-      return new Source(id, name, columns, primaryKey, options, paused, gaps.then(more), building);
+      return new Source(id, name, columns, primaryKey, options, paused, gaps.then(more), building, defaults, formerNames);
     }
 
     /** Returns whether it begins wherever its log ends when it is first looked at. */
@@ -108,7 +134,8 @@ public sealed interface Relation {
       List<Column> columns,
       List<Integer> primaryKey,
       List<Integer> notNull,
-      boolean building)
+      boolean building,
+      List<ColumnDefault> defaults)
       implements Relation {
     public Table(
         RelationId id,
@@ -116,17 +143,22 @@ public sealed interface Relation {
         List<Column> columns,
         List<Integer> primaryKey,
         List<Integer> notNull) {
-      this(id, name, columns, primaryKey, notNull, false);
+      this(id, name, columns, primaryKey, notNull, false, List.of());
     }
 
     @Override
     public Table withBuilding(boolean hidden) {
-      return new Table(id, name, columns, primaryKey, notNull, hidden);
+      return new Table(id, name, columns, primaryKey, notNull, hidden, defaults);
+    }
+
+    @Override
+    public Table renamed(String otherName) {
+      return new Table(id, otherName, columns, primaryKey, notNull, building, defaults);
     }
 
     @Override
     public Table renumbered(UnaryOperator<RelationId> ids) {
-      return new Table(ids.apply(id), name, columns, primaryKey, notNull, building);
+      return new Table(ids.apply(id), name, columns, primaryKey, notNull, building, defaults);
     }
   }
 
@@ -151,6 +183,7 @@ public sealed interface Relation {
    * @param layoutVersion the rules by which its rows and state are placed and stored. A view keeps
    *     those under which it was created.
    * @param inheritance what it keeps of its previous version's state
+   * @param defaults for an index, those of the columns that were added after it was created
    */
   record View(
       RelationId id,
@@ -163,7 +196,8 @@ public sealed interface Relation {
       boolean building,
       Map<RelationId, List<Long>> starts,
       int layoutVersion,
-      @Nullable Inheritance inheritance)
+      @Nullable Inheritance inheritance,
+      List<ColumnDefault> defaults)
       implements Derived {
     /** The layout of new views. Those of release 0.1.0 have 0. */
     public static final int LAYOUT_VERSION = 1;
@@ -172,7 +206,7 @@ public sealed interface Relation {
     public View(RelationId id, String name, List<Column> columns, Definition definition, Rel plan,
         Map<String, String> options, List<SortKey> indexKey, boolean building,
         Map<RelationId, List<Long>> starts, int layoutVersion) {
-      this(id, name, columns, definition, plan, options, indexKey, building, starts, layoutVersion, null);
+      this(id, name, columns, definition, plan, options, indexKey, building, starts, layoutVersion, null, List.of());
     }
 
     /** Makes a view whose build has not started. */
@@ -239,23 +273,33 @@ public sealed interface Relation {
           building,
           starts,
           layoutVersion,
-          inheritance == null ? null : inheritance.renumbered(ids));
+          inheritance == null ? null : inheritance.renumbered(ids),
+          defaults);
     }
 
     @Override
     public View withBuilding(boolean hidden) {
       return new View(
-          id, name, columns, definition, plan, options, indexKey, hidden, starts, layoutVersion, inheritance);
+          id, name, columns, definition, plan, options, indexKey, hidden, starts, layoutVersion, inheritance, defaults);
     }
 
     public View startingAt(Map<RelationId, List<Long>> offsets) {
       return new View(
-          id, name, columns, definition, plan, options, indexKey, building, offsets, layoutVersion, inheritance);
+          id, name, columns, definition, plan, options, indexKey, building, offsets, layoutVersion, inheritance, defaults);
     }
 
     /** Returns the view as one that keeps some state, with an equal plan that fits that state. */
     public View inheriting(Rel fitted, int layout, @Nullable Inheritance state) {
-      return new View(id, name, columns, definition, fitted, options, indexKey, building, starts, layout, state);
+      return new View(id, name, columns, definition, fitted, options, indexKey, building, starts, layout, state, defaults);
+    }
+
+    @Override
+    public View renamed(String otherName) {
+      return new View(id, otherName, columns, definition, plan, options, indexKey, building, starts, layoutVersion, inheritance, defaults);
+    }
+
+    View widened(List<Column> all, Rel scan, List<ColumnDefault> added) {
+      return new View(id, name, all, definition, scan, options, indexKey, building, starts, layoutVersion, inheritance, added);
     }
 
     /** Returns the relations that its build has to read from their beginning. */
@@ -283,6 +327,11 @@ public sealed interface Relation {
     }
 
     @Override
+    public PlainView renamed(String otherName) {
+      return new PlainView(id, otherName, columns, definition, building);
+    }
+
+    @Override
     public PlainView withBuilding(boolean hidden) {
       return new PlainView(id, name, columns, definition, hidden);
     }
@@ -290,6 +339,11 @@ public sealed interface Relation {
 
   /** A system table that is not stored in shards. The gateway supplies its rows. */
   record Virtual(RelationId id, String name, List<Column> columns) implements Relation {
+    @Override
+    public Virtual renamed(String otherName) {
+      return new Virtual(id, otherName, columns);
+    }
+
     @Override
     public Virtual renumbered(UnaryOperator<RelationId> ids) {
       return new Virtual(ids.apply(id), name, columns);

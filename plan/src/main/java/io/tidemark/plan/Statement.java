@@ -146,6 +146,22 @@ public sealed interface Statement {
     }
   }
 
+  /** ALTER with RENAME TO. As in PostgreSQL, ALTER TABLE and ALTER INDEX take any relation. */
+  record Rename(ObjectKind kind, String name, boolean ifExists, String newName) implements Ddl {}
+
+  /**
+   * ALTER SOURCE or ALTER TABLE with ADD COLUMN.
+   *
+   * @param widened the relation with the new columns at its end
+   * @param earlierWidth how many columns it had when the statement was bound
+   */
+  record AddColumns(Relation widened, int earlierWidth) implements Ddl {
+    @Override
+    public Ddl renumbered(UnaryOperator<RelationId> ids) {
+      return new AddColumns(widened.renumbered(ids), earlierWidth);
+    }
+  }
+
   /** ALTER SOURCE with SET. The source has all of its new options. */
   record ReconnectSource(Relation.Source source) implements Ddl {
     @Override

@@ -179,6 +179,16 @@ public final class SystemRelations {
               new Column("epoch", SqlType.BIGINT),
               new Column("query", SqlType.TEXT)));
 
+  public static final Relation.Virtual FAILURES =
+      new Relation.Virtual(
+          new RelationId(71),
+          "tidemark.failures",
+          List.of(
+              new Column("name", SqlType.TEXT),
+              new Column("rejected_events", SqlType.BIGINT),
+              new Column("failing_rows", SqlType.BIGINT),
+              new Column("skipped_rows", SqlType.BIGINT)));
+
   public static final List<Relation> ALL =
       List.of(
           REJECTIONS,
@@ -196,6 +206,7 @@ public final class SystemRelations {
           USERS,
           VIEW_OFFSETS,
           SOURCE_GAPS,
+          FAILURES,
           SESSIONS,
           SkippedRows.OF_ALL_VIEWS);
 

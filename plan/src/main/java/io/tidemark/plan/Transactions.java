@@ -153,13 +153,14 @@ public final class Transactions {
     for (Statement.Step step : staged.steps()) {
       after = run(after, step, List.of());
     }
+    Catalog done = after;
     return after
         .with(
             catalog.nextId(),
             after.userRelations().stream()
                 .map(relation ->
                     build.adds().contains(relation.id())
-                        ? catalog.get(relation.id()).withBuilding(false)
+                        ? Alterations.fitted(catalog.get(relation.id()), done).withBuilding(false)
                         : relation)
                 .toList(),
             after.builds())

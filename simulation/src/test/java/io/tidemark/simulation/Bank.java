@@ -97,6 +97,7 @@ final class Bank {
               .map(account -> balanceRow.apply(account) + " " + wiresSent.get(account)));
     }
     rows.putAll(Migrations.expected(catalog));
+    rows.putAll(Evolutions.expected(catalog, wiresSent));
     long version = Versions.in(catalog);
     Function<Long, String> worthRow = account -> account + " " + balances.get(account) * version;
     Function<Long, String> flowRow =
@@ -104,7 +105,7 @@ final class Bank {
     List<Long> busy =
         chequesSent.keySet().stream().filter(account -> chequesSent.get(account) > 1).toList();
     rows.put("SELECT account, worth, sent FROM flows", chequesSent.keySet().stream().map(flowRow));
-    rows.put("SELECT * FROM busy", busy.stream().map(flowRow));
+    rows.put("SELECT * FROM " + Evolutions.busyIn(catalog), busy.stream().map(flowRow));
     rows.put(
         "SELECT * FROM top_flows",
         busy.stream()

@@ -77,6 +77,16 @@ final class Clients {
     withSession(3000, this::buildOrDropView);
     withSession(2500, this::replaceView);
     withSession(2000, this::migrate);
+    Evolutions evolutions = new Evolutions(simulation.random());
+    withSession(
+        1500,
+        session ->
+            referee.allowOnly(
+                evolutions.evolve(session),
+                CANNOT_CONNECT_NOW,
+                STATEMENT_COMPLETION_UNKNOWN,
+                OBJECT_IN_USE,
+                SERIALIZATION_FAILURE));
     simulation.afterEveryStep(this::auditNewEpoch);
   }
 

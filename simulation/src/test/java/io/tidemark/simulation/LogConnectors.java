@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import java.util.Arrays;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
@@ -101,6 +102,7 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock) implements Connect
           ((LongVector) columns[0]).add(event.payer());
           ((LongVector) columns[1]).add(event.payee());
           ((LongVector) columns[2]).add(event.amount());
+          Arrays.stream(columns).skip(3).forEach(Vector::addNull);
         }
         position = event.offset() + 1;
       }

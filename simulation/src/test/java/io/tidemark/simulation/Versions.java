@@ -22,13 +22,13 @@ final class Versions {
   private final Set<Long> refused = new HashSet<>();
   private long latest = 1;
 
-  /** Every other version has its columns in another order, and one more. */
+  /** Every other version has its columns in another order, and one more. Every third has another aggregate, and so reads its source again. */
   static String definition(long version) {
     return """
     CREATE OR REPLACE MATERIALIZED VIEW flows AS SELECT %s b.account, %s%d AS worth, c.sent
-    FROM balances AS b JOIN (SELECT payer, count(*) AS sent FROM cheques GROUP BY payer) AS c ON c.payer = b.account\
+    FROM balances AS b JOIN (SELECT payer, count(*) AS sent FROM cheques WHERE payer > %d GROUP BY payer) AS c ON c.payer = b.account\
     """
-        .formatted(version % 2 == 0 ? "'even' AS parity," : "", MARK, version);
+        .formatted(version % 2 == 0 ? "'even' AS parity," : "", MARK, version, -1 - version / 3);
   }
 
   static long in(Catalog catalog) {

@@ -19,11 +19,16 @@ final class FieldTexts {
   /** The last event in which each column's exact name occurred. */
   private final long[] namedExactlyIn;
 
+
+  /** The last event that had a field for each column. */
+  private final long[] seenIn;
+
   private long event;
 
   FieldTexts(int columns) {
     starts = new int[columns];
     ends = new int[columns];
+    seenIn = new long[columns];
     namedExactlyIn = new long[columns];
   }
 
@@ -33,6 +38,11 @@ final class FieldTexts {
     event++;
   }
 
+  /** Tells a field that is missing from one that is null. */
+  boolean isMissing(int column) {
+    return seenIn[column] != event;
+  }
+
   /** Of several fields for one column the last wins, but an exact name beats any other. */
   void set(int column, boolean exactName, int start, int end) {
     if (exactName) {
@@ -40,6 +50,7 @@ final class FieldTexts {
     } else if (column < 0 || namedExactlyIn[column] == event) {
       return;
     }
+    seenIn[column] = event;
     starts[column] = start;
     ends[column] = end;
   }

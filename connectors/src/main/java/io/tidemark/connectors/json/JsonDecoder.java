@@ -1,5 +1,7 @@
 package io.tidemark.connectors.json;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.tidemark.connectors.json.JsonValue.Member;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -37,6 +39,10 @@ public final class JsonDecoder {
   private final SqlType[] types;
   private final Shortcut[] shortcuts;
   private final Vector[] vectors;
+
+  /** For each wanted column with a default, that value. */
+  private final Map<Integer, Vector> defaults = new HashMap<>();
+
   private final PredictingScanner scanner;
   private final GeneralParser parser;
   private final FieldTexts texts;
@@ -62,6 +68,12 @@ public final class JsonDecoder {
     shortcuts = new Shortcut[types.length];
     Arrays.setAll(shortcuts, i -> shortcutFor(types[i], wanted.get(i)));
     vectors = Batch.vectorsOf(List.of(types));
+    for (int column = 0; column < types.length; column++) {
+      String text = values.defaults().get(columns.get(column).name());
+      if (text != null && wanted.get(column)) {
+        defaults.put(column, TextFormat.parse(types[column], text));
+      }
+    }
     ColumnNames names = new ColumnNames(columns, primaryKey);
     wrappers = new Wrappers(columns, names, columns.size() - primaryKey.size());
     scanner = new PredictingScanner(names);
@@ -145,7 +157,7 @@ public final class JsonDecoder {
       shape.read(events, firstRow);
     }
     for (int event = 0; event < events.size; event++) {
-      if (shape != null && shape.hasRead(events, event)) {
+      if (shape != null && shape.hasRead(events, event) && (defaults.isEmpty() || hasDefaults(shape, firstRow + event))) {
         if (rows < firstRow + event) {
           moveRow(firstRow + event);
         }
@@ -169,6 +181,20 @@ public final class JsonDecoder {
       }
     }
     events.size = 0;
+  }
+
+  /** Fills a row's defaults in, or returns false if only the event's text tells missing from null. */
+  private boolean hasDefaults(Shape shape, int row) {
+    for (Map.Entry<Integer, Vector> value : defaults.entrySet()) {
+      Vector column = vectors[value.getKey()];
+      if (shape.lacks(column)) {
+        column.nulls[row] = false;
+        column.setFrom(row, value.getValue(), 0);
+      } else if (column.nulls[row]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Moves a row up, to close the gap that rejected events left. */
@@ -271,7 +297,12 @@ public final class JsonDecoder {
     int start = texts.starts[column];
     int length = texts.ends[column] - start;
     if (start == FieldTexts.NULL) {
-      vector.addNull();
+      Vector value = defaults.isEmpty() || !texts.isMissing(column) ? null : defaults.get(column);
+      if (value == null) {
+        vector.addNull();
+      } else {
+        vector.addFrom(value, 0);
+      }
       return;
     }
     if (shortcut == Shortcut.INTEGER && length > 0 && length <= Long.BYTES) {

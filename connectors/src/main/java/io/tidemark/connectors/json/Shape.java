@@ -27,6 +27,11 @@ final class Shape {
     this.absent = absent;
   }
 
+  /** Returns whether it has no field for a column. */
+  boolean lacks(Vector column) {
+    return absent.contains(column);
+  }
+
   /** Returns whether an event has no other fields than these, nor another order. */
   boolean fits(Events events, int event) {
     int at = events.starts[event];

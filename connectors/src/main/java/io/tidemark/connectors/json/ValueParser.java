@@ -1,5 +1,6 @@
 package io.tidemark.connectors.json;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tidemark.types.Decimals;
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * whole number may have a point or an exponent, and a timestamp may be a count since 1970.
  *
  * @param timestampUnit what such a count is of, or null if the source does not say
+ * @param defaults by column, the text of its value in an event that lacks the field
  */
-public record ValueParser(@Nullable TimeUnit timestampUnit) {
+public record ValueParser(@Nullable TimeUnit timestampUnit, Map<String, String> defaults) {
   public static final ValueParser DEFAULT = new ValueParser(null);
 
   /** The limits keep arithmetic on a number cheap. */
@@ -32,6 +34,10 @@ public record ValueParser(@Nullable TimeUnit timestampUnit) {
   private static final int MAX_LONG_DIGITS = 18;
   private static final int COMPACT_DATE_DIGITS = "20300131".length();
   private static final int NANO_DIGITS = 3;
+
+  public ValueParser(@Nullable TimeUnit timestampUnit) {
+    this(timestampUnit, Map.of());
+  }
 
   /** Appends one value, or throws a {@link SqlException} and appends nothing. */
   void parse(SqlType type, byte[] text, int from, int length, Vector into) {

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.plan.Relation;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
@@ -27,8 +28,7 @@ public record KafkaSource(
     implements SourceType {
   private static final int MAX_PORT = 65_535;
 
-  public static KafkaSource of(
-      List<Column> columns, List<Integer> primaryKey, SourceOptions options) {
+  public static KafkaSource of(Relation.Source source, SourceOptions options) {
     List<Node> seeds = new ArrayList<>();
     for (String address : options.text("brokers").split(",", -1)) {
       if (!address.strip().matches("\\S+:\\d{1,5}")) {
@@ -49,7 +49,7 @@ public record KafkaSource(
         seeds,
         topic,
         new BrokerLogin(options),
-        new RecordFormat(columns, primaryKey, options),
+        new RecordFormat(source, options),
         startAt(options));
   }
 

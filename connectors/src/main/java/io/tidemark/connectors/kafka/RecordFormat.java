@@ -1,5 +1,9 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.plan.ColumnDefault;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Relation;
+import java.util.HashMap;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.avro.Registry;
@@ -46,7 +50,9 @@ final class RecordFormat {
 
   private final boolean avroKeyColumn;
 
-  RecordFormat(List<Column> columns, List<Integer> primaryKey, SourceOptions options) {
+  RecordFormat(Relation.Source source, SourceOptions options) {
+    List<Column> columns = source.columns();
+    List<Integer> primaryKey = source.primaryKey();
     String format = options.text("format");
     if (!format.equals("json") && !format.equals("avro")) {
       throw SqlException.unsupported("format = '" + format + "'");
@@ -63,7 +69,13 @@ final class RecordFormat {
     registry = format.equals("avro") ? new Registry(options) : null;
     debezium = options.optionalText("envelope").orElse("").equals("debezium");
     stopsAtTruncate = debezium && options.choice("on_truncate", "stop", "ignore").equals("stop");
-    parser = new ValueParser(timestampUnit(options));
+    Map<String, String> defaults = new HashMap<>();
+    for (ColumnDefault each : source.defaults()) {
+      if (each.value() instanceof Expr.Literal(String text, _) && text != null) {
+        defaults.put(columns.get(each.column()).name(), text);
+      }
+    }
+    parser = new ValueParser(timestampUnit(options), defaults);
     keyColumnType =
         parts.keySet().stream()
             .filter(column -> parts.get(column) == RecordColumns.Part.KEY)

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.bytes;
 
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowFormat {
   private final KeyCodec keyCodec;
   private final RowCodec restCodec;
+  private final @Nullable AddedColumns added;
   private final boolean hasRest;
   private final Vector[] columns;
   private final Vector[] keyColumns;
@@ -30,33 +33,51 @@ public final class RowFormat {
   private int[] cursors = {};
 
   public RowFormat(List<SqlType> types, List<Integer> key) {
-    this(types, key, KeyCodec.of(types, key));
+    this(types, key, KeyCodec.of(types, key), null);
+  }
+
+  /** Makes the format of a relation's rows with a key, which may have further columns after its own. */
+  public static RowFormat of(Relation relation, List<SqlType> types, List<Integer> key) {
+    return new RowFormat(
+        types, key, KeyCodec.of(types, key), added(relation.columns().size(), relation.addedValues()));
+  }
+
+  private static @Nullable AddedColumns added(int width, List<Expr.Literal> values) {
+    return values.isEmpty() ? null : new AddedColumns(width - values.size(), values);
   }
 
   /** Returns the format whose keys sort in the given order. */
   public static RowFormat ordered(List<SqlType> types, List<SortKey> key) {
+    return ordered(types, key, List.of());
+  }
+
+  /** Does the same for rows whose last columns were added later, given what older rows hold there. */
+  public static RowFormat ordered(List<SqlType> types, List<SortKey> key, List<Expr.Literal> added) {
     return new RowFormat(
         types,
         key.stream().map(SortKey::column).toList(),
-        new KeyCodec(SortKey.fields(key, types)));
+        new KeyCodec(SortKey.fields(key, types)),
+        added(types.size(), added));
   }
 
-  private RowFormat(List<SqlType> types, List<Integer> key, KeyCodec keyCodec) {
+  private RowFormat(List<SqlType> types, List<Integer> key, KeyCodec keyCodec, @Nullable AddedColumns added) {
+    this.added = added;
     List<Integer> rest =
         IntStream.range(0, types.size())
             .filter(column -> !key.contains(column) || !KeyCodec.isLossless(types.get(column)))
+            .filter(column -> added == null || !added.has(column))
             .boxed()
             .toList();
     this.keyCodec = keyCodec;
     restCodec = RowCodec.of(types, rest);
-    hasRest = !rest.isEmpty();
+    hasRest = !rest.isEmpty() || added != null;
     keyColumns = Batch.vectorsOf(keyCodec.types());
     restColumns = Batch.vectorsOf(restCodec.types());
     columns = new Vector[types.size()];
     Arrays.setAll(
         columns,
         column ->
-            rest.contains(column)
+            added != null && added.has(column) ? added.column(column) : rest.contains(column)
                 ? restColumns[rest.indexOf(column)]
                 : keyColumns[key.indexOf(column)]);
   }
@@ -71,7 +92,7 @@ public final class RowFormat {
   public BytesVector encodeRests(Vector[] from, int @Nullable [] rows, int count) {
     rests.clear();
     restCodec.encode(from, rows, count, rests);
-    return rests;
+    return added == null ? rests : added.extend(rests, from, rows, count);
   }
 
   /** Returns each row's key followed by its rest. */
@@ -79,14 +100,14 @@ public final class RowFormat {
     if (!hasRest) {
       return encodeKeys(from, rows, count);
     }
-    encodeRests(from, rows, count);
+    BytesVector tails = encodeRests(from, rows, count);
     if (keyColumns.length == 0) {
-      return rests;
+      return tails;
     }
     encodeKeys(from, rows, count);
     joined.clear();
     for (int row = 0; row < count; row++) {
-      Words.appendJoined(joined, keys, row, rests.data, rests.starts[row], rests.lengths[row]);
+      Words.appendJoined(joined, keys, row, tails.data, tails.starts[row], tails.lengths[row]);
     }
     return joined;
   }
@@ -96,21 +117,37 @@ public final class RowFormat {
       BytesVector fromKeys, BytesVector fromRests, int @Nullable [] rows, int count) {
     clearColumns();
     keyCodec.decode(fromKeys, rows, count, keyColumns);
-    restCodec.decode(fromRests, rows, count, restColumns);
+    if (added == null) {
+      restCodec.decode(fromRests, rows, count, restColumns);
+    } else {
+      pointAt(fromRests, rows, count);
+      decodeRests(fromRests, rows, count);
+    }
     return columns;
   }
 
   /** Decodes what {@link #encodeWhole} made. A NULL string gives a row of NULLs. */
   public Vector[] decodeWhole(BytesVector from, int @Nullable [] rows, int count) {
     clearColumns();
+    pointAt(from, rows, count);
+    keyCodec.decodeAt(from.data, cursors, count, keyColumns);
+    decodeRests(from, rows, count);
+    return columns;
+  }
+
+  private void pointAt(BytesVector from, int @Nullable [] rows, int count) {
     cursors = Scratch.atLeast(cursors, count);
     for (int i = 0; i < count; i++) {
       int row = rows == null ? i : rows[i];
       cursors[i] = from.nulls[row] ? -1 : from.starts[row];
     }
-    keyCodec.decodeAt(from.data, cursors, count, keyColumns);
+  }
+
+  private void decodeRests(BytesVector from, int @Nullable [] rows, int count) {
     restCodec.decodeAt(from.data, cursors, count, restColumns);
-    return columns;
+    if (added != null) {
+      added.decode(from, rows, cursors, count);
+    }
   }
 
   /** Returns where the last {@link #decodeWhole} stopped reading one of its rows. */

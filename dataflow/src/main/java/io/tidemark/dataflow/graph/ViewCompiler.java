@@ -204,6 +204,16 @@ final class ViewCompiler {
     return new Edge(edge.origin(), node.traits(), edge.pipeline());
   }
 
+  /** Leaves out the columns that were added after the view was planned. */
+  private Edge asPlanned(Rel.Scan scan) {
+    Edge edge = scanned(scan.relation());
+    int width = scan.types().size();
+    if (width > edge.pipeline().types().size()) {
+      throw SqlException.unsupported("a new view or index over a relation that gains columns in the same transaction");
+    }
+    return edge.with(rows -> rows.select(IntStream.range(0, width).boxed().toList()));
+  }
+
   /** Rejected events are stored as if they only grew, yet some are deleted. */
   private Edge scanned(RelationId relation) {
     Edge edge = others.scan(relation);
@@ -231,7 +241,7 @@ final class ViewCompiler {
       return List.of(bounded.get());
     }
     return switch (rel) {
-      case Rel.Scan scan -> List.of(scanned(scan.relation()));
+      case Rel.Scan scan -> List.of(asPlanned(scan));
       case Rel.Values values -> constants(values);
       case Rel.Filter(Rel input, Expr condition) -> extend(input, rows -> rows.filter(condition));
       case Rel.Project(Rel input, List<Expr> outputs) ->

@@ -105,6 +105,14 @@ final class ErrorLog {
     count(view, error, row, weight, skips(view));
   }
 
+  /** Counts an event that a source has rejected. */
+  void countRejection(RelationId source) {
+    errors.merge(
+        new Cause(source, SqlState.INVALID_TEXT_REPRESENTATION, "", 0, true),
+        new ViewError(source, SqlState.INVALID_TEXT_REPRESENTATION, "", "", 1, 0, true),
+        ViewError::plus);
+  }
+
   /** Counts a row whose error is stored under its key. */
   void addConfined(RelationId view, SqlException error, Supplier<String> row, long weight) {
     count(view, error, row, weight, true);

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.types.BytesVector;
 import java.util.function.IntFunction;
 import java.util.HashMap;
 import java.util.Map;
@@ -76,6 +77,13 @@ public final class Lane implements Dataflow {
 
   @Override
   public void ingest(RelationId source, Batch events, Predicate<RelationId> views) {
+    if (source.equals(SystemRelations.REJECTIONS.id())) {
+      for (int row = 0; row < events.size(); row++) {
+        catalog
+            .find(((BytesVector) events.column(0)).text(row))
+            .ifPresent(named -> wiring.errors.countRejection(named.id()));
+      }
+    }
     audience.tuneIn(schedule.routesFrom(new Edge.Events(source)), views);
     audience.publish(events);
   }
@@ -158,12 +166,17 @@ public final class Lane implements Dataflow {
                 (Node.Appending) task.node(),
                 state,
                 hasRecords(task),
-                () -> hearersOfDeletions(task, shard, state, epoch));
+                () -> hearersOfDeletions(task, shard, state, epoch, true));
     if ((task.node() instanceof Node.Grouping && unloadBlocks(task))
         || hasRecords(task)
         || task.node().runsWithoutInput(shard)
         || hasBacklog(task, state)) {
       run(task, shard, state, epoch);
+    }
+    if (task.view().equals(SystemRelations.REJECTED_EVENTS.id())) {
+      sweeping |=
+          rejectionSweep.trim(
+              (Node.Appending) task.node(), state, () -> hearersOfDeletions(task, shard, state, epoch, false));
     }
     if (task.isStored() && index.backfilling(epoch).get(task.number())) {
       loaderOf(task, shard, state, epoch).advance(() -> NodeRunners.rowsOf(task));
@@ -186,14 +199,14 @@ public final class Lane implements Dataflow {
         _ -> new Audience.Follower(task, NodeRunners.rowsOf(task), new Audience(wiring)));
   }
 
-  /** Tunes in the views over rejected events, and fails those that can only add rows. */
+  /** Tunes in the views over rejected events, and perhaps fails those that can only add rows. */
   private Audience hearersOfDeletions(
-      Schedule.Task task, int shard, ShardWriter state, EpochContext epoch) {
+      Schedule.Task task, int shard, ShardWriter state, EpochContext epoch, boolean mustHear) {
     List<Route> routes = new ArrayList<>();
     for (Route route : schedule.routesFrom(task)) {
       if (route.edge().atOrigin().retractable()) {
         routes.add(route);
-      } else {
+      } else if (mustHear) {
         wiring.errors.addCondition(ViewError.keptRejections(route.view()));
       }
     }

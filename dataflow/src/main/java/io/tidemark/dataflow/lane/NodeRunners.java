@@ -56,13 +56,16 @@ record NodeRunners(
     return switch (task.node()) {
       case Node.Grouping node -> new GroupingRunner(node, rowsOf(task).reader());
       case Node.Upserting node ->
-          new UpsertRunner(node, task.graph().relation(), rowsOf(task).reader(), rejections);
+          new UpsertRunner(node, task.graph().relation(), rowsOf(task).reader(), row -> {
+ errors.countRejection(task.view());
+ rejections.accept(row);
+});
       case Node.Expiring node -> new ExpiringRunner(node, fanOut, errors);
       case Node.Repeating node ->
           new OperatorRunner(
               node, (inputs, _, output) -> output.accept(inputs.getFirst().repeated(node.times())));
       case Node.Appending node -> new AppendingRunner(node);
-      case Node.Storing node -> new StoringRunner(node, SkippedRows.viewOf(task.view()).isPresent());
+      case Node.Storing node -> new StoringRunner(node, task.graph().relation().addedValues(), SkippedRows.viewOf(task.view()).isPresent());
       case Node.Joining node -> join(task.view(), node);
       case Node.Sifting node when node.input().placement() instanceof Placement.Funnelled ->
           new OperatorRunner(node, new CandidateFunnel(node.topN(), node.table()));

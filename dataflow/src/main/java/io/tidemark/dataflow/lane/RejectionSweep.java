@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.dataflow.bytes.Counts;
@@ -31,6 +32,12 @@ final class RejectionSweep {
   /** What all shards together sweep in an epoch, which is up to half a million events. */
   private static final int CHUNKS_PER_EPOCH = 16 << 10;
 
+  /** What all shards together keep. A chunk has 1 to 32 events. */
+  private static final int KEPT_CHUNKS = 64 << 10;
+
+  /** Has the number of the last chunk that was deleted for its age. */
+  private static final byte[] TRIMMED = "trimmed".getBytes(UTF_8);
+
   private static final int PAGE_CHUNKS = 64;
 
   private static final byte[] SOURCES = "sources".getBytes(UTF_8);
@@ -41,12 +48,14 @@ final class RejectionSweep {
   /** Has the number of chunks that were ever added. {@link AppendingRunner} keeps it. */
   private static final byte[] COUNT = new byte[1];
 
-  private final List<Relation> sources;
+  private final List<Relation.Source> sources;
+  private final int keptChunks;
   private final int pagesPerEpoch;
   private final ErrorLog errors;
 
   RejectionSweep(Catalog catalog, int shardCount, ErrorLog errors) {
-    sources = catalog.userRelations().stream().filter(Relation.Source.class::isInstance).toList();
+    sources = catalog.sources();
+    keptChunks = Math.ceilDiv(KEPT_CHUNKS, shardCount);
     pagesPerEpoch = Math.ceilDiv(CHUNKS_PER_EPOCH / PAGE_CHUNKS, shardCount);
     this.errors = errors;
   }
@@ -97,6 +106,43 @@ final class RejectionSweep {
     return reached != null;
   }
 
+  /**
+   * Deletes a shard's oldest rejected events if it has too many, and returns whether more must go.
+   *
+   * @param readers gives those who must hear of deleted rows
+   */
+  boolean trim(Node.Appending rejections, ShardWriter state, Supplier<Audience> readers) {
+    BytesVector stored = new BytesVector();
+    state.get(rejections.counter(), vectorOf(COUNT, TRIMMED), stored);
+    long lastSurplus = Counts.read(stored, 0) - keptChunks;
+    long trimmed = Counts.read(stored, 1);
+    long last = Math.min(lastSurplus, trimmed + keptChunks);
+    if (last <= trimmed) {
+      return false;
+    }
+    Chunks format = new Chunks(rejections.input().types(), rejections.input().key());
+    byte[] number = new byte[Varints.MAX_BYTES];
+    while (trimmed < last) {
+      BytesVector keys = new BytesVector();
+      BytesVector nulls = new BytesVector();
+      while (trimmed < last && keys.size < PAGE_CHUNKS) {
+        keys.add(number, 0, Varints.write(number, 0, ++trimmed));
+        nulls.addNull();
+      }
+      Audience audience = readers.get();
+      if (audience.isListening()) {
+        BytesVector chunks = new BytesVector();
+        state.get(rejections.table(), keys, chunks);
+        audience.retract(format, keys, chunks);
+      }
+      state.put(rejections.table(), keys, nulls);
+    }
+    BytesVector reached = new BytesVector();
+    Counts.append(reached, last);
+    state.put(rejections.counter(), vectorOf(TRIMMED), reached);
+    return last < lastSurplus;
+  }
+
   /** Returns the key to go on after, or null at the end. */
   private byte @Nullable [] sweep(
       Map<Integer, Long> known,
@@ -105,8 +151,11 @@ final class RejectionSweep {
       ShardWriter state,
       Supplier<Audience> readers) {
     Map<String, Long> firstChunks = new HashMap<>();
-    sources.forEach(
-        source -> firstChunks.put(source.name(), known.getOrDefault(source.id().value(), 0L) + 1));
+    for (Relation.Source source : sources) {
+      long first = known.getOrDefault(source.id().value(), 0L) + 1;
+      Stream.concat(Stream.of(source.name()), source.formerNames().stream())
+          .forEach(name -> firstChunks.merge(name, first, Math::min));
+    }
     Chunks format = new Chunks(rejections.input().types(), rejections.input().key());
     int pages = 0;
     do {

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.List;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Destination;
 import io.tidemark.dataflow.graph.Input;
@@ -39,7 +40,8 @@ final class RowSender extends Sender {
         route.direct() && route.task().node() instanceof Node.Sifting sifting
             ? new CandidateScreen(sifting.topN(), sifting.table())
             : null;
-    codec = new CountedRows(route.input().types(), route.input().key());
+    codec = new CountedRows(route.input().types(), route.input().key(),
+ route.task().node() instanceof Node.Storing ? route.task().graph().relation().addedValues() : List.of());
     this.destination = destination;
     input = route.input();
     contenders =

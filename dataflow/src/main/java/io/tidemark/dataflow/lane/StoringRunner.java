@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.plan.Expr;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.layout.CountedReader;
@@ -17,10 +18,10 @@ final class StoringRunner implements NodeRunner {
   /** A view may take back a skipped row that only its earlier version has set aside. */
   private final boolean lenient;
 
-  StoringRunner(Node.Storing node, boolean lenient) {
+  StoringRunner(Node.Storing node, List<Expr.Literal> added, boolean lenient) {
     this.lenient = lenient;
     table = node.table();
-    reader = new CountedReader(node.input().types(), node.input().key());
+    reader = new CountedReader(node.input().types(), node.input().key(), added);
     rows = new CountedRows(node.input().types(), node.input().key());
   }
 

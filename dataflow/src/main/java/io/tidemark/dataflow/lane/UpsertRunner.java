@@ -59,7 +59,7 @@ final class UpsertRunner implements NodeRunner {
     List<Integer> key = node.input().placement().shardColumns();
     width = types.size() - Upserts.RECORD_TYPES.size();
     events = new CountedRows(types, node.input().key());
-    format = new RowFormat(types.subList(0, width + Upserts.OFFSET), key);
+    format = RowFormat.of(source, types.subList(0, width + Upserts.OFFSET), key);
   }
 
   @Override

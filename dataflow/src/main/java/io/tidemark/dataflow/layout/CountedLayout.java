@@ -38,17 +38,17 @@ record CountedLayout(Relation relation, TableId table, Placement placement, List
 
   @Override
   public RowReader newReader(BitSet wanted) {
-    return RowReader.of(relation, new CountedReader(relation.types(), keyOrder));
+    return RowReader.of(relation, new CountedReader(relation.types(), keyOrder, relation.addedValues()));
   }
 
   @Override
   public BytesVector keysOf(Batch rows) {
-    return new CountedRows(relation.types(), keyOrder).encodeRows(rows);
+    return new CountedRows(relation.types(), keyOrder, relation.addedValues()).encodeRows(rows);
   }
 
   @Override
   public RowWriter newWriter() {
-    CountedRows rows = new CountedRows(relation.types(), keyOrder);
+    CountedRows rows = new CountedRows(relation.types(), keyOrder, relation.addedValues());
     return (changes, state) -> {
       rows.sum(rows.encodeRows(changes), rows.encodeWeights(changes));
       rows.addSumsTo(state, table);

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.layout;
 
+import io.tidemark.plan.Expr;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.pipeline.RowPicker;
@@ -26,8 +27,13 @@ public final class CountedReader implements RowReader {
   private final List<FailedRow> failures = new ArrayList<>();
 
   public CountedReader(List<SqlType> types, List<SortKey> key) {
+    this(types, key, List.of());
+  }
+
+  /** Makes a reader of a table or an index, which has no failed rows if it has added columns. */
+  public CountedReader(List<SqlType> types, List<SortKey> key, List<Expr.Literal> added) {
     this.types = types;
-    codec = new CountedRows(types, key);
+    codec = new CountedRows(types, key, added);
   }
 
   /** Returns the one stored key of a failed row. */

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.layout;
 
+import io.tidemark.plan.Expr;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.RowFormat;
@@ -29,7 +30,12 @@ public final class CountedRows {
 
   /** Makes the form in which some columns lead, encoded as a key. */
   public CountedRows(List<SqlType> types, List<SortKey> leadingColumns) {
-    format = RowFormat.ordered(types, leadingColumns);
+    this(types, leadingColumns, List.of());
+  }
+
+  /** Makes the stored form of a table or an index, given what older rows hold in added columns. */
+  public CountedRows(List<SqlType> types, List<SortKey> leadingColumns, List<Expr.Literal> added) {
+    format = RowFormat.ordered(types, leadingColumns, added);
   }
 
   public BytesVector encodeRows(Batch batch) {

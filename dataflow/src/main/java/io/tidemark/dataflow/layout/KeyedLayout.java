@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.layout;
 
+import io.tidemark.plan.Upserts;
+import io.tidemark.types.SqlType;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.plan.Relation;
 import io.tidemark.storage.TableId;
@@ -27,7 +29,7 @@ record KeyedLayout(Relation relation, TableId table, List<Integer> keyColumns, i
       @Override
       public Batch read(BytesVector keys, BytesVector values) {
         entries = IntStream.range(0, values.size).filter(row -> !values.isNull(row)).toArray();
-        return new Batch(format.decode(keys, values, entries, entries.length), entries.length);
+        return new Batch(Arrays.copyOf(format.decode(keys, values, entries, entries.length), relation.columns().size()), entries.length);
       }
 
       @Override
@@ -62,6 +64,11 @@ record KeyedLayout(Relation relation, TableId table, List<Integer> keyColumns, i
   }
 
   private RowFormat newFormat() {
-    return new RowFormat(relation.types(), keyColumns());
+    // An upsert source's added columns come after the place of the row's record.
+    List<SqlType> types =
+        Upserts.feed(relation) && !relation.addedValues().isEmpty()
+            ? Upserts.eventTypes(relation).subList(0, relation.columns().size() + Upserts.OFFSET)
+            : relation.types();
+    return RowFormat.of(relation, types, keyColumns());
   }
 }

@@ -32,6 +32,7 @@ public final class CopyReader {
   private final FieldSplitter splitter;
   private final Headings headings;
   private final Vector[] vectors;
+  private List<Vector> defaults = List.of();
   private int batchRows;
   private int batchBytes;
   private long rowCount;
@@ -67,6 +68,12 @@ public final class CopyReader {
     splitter = new FieldSplitter(options);
     headings = new Headings(columns.stream().map(i -> table.columns().get(i).name()).toList());
     vectors = Batch.vectorsOf(table.types());
+  }
+
+  /** Gives each of the table's columns the value that it gets in place of that NULL. */
+  public CopyReader withDefaults(List<Vector> values) {
+    defaults = values;
+    return this;
   }
 
   static boolean isEndMarker(byte[] bytes, int from, int to) {
@@ -212,9 +219,11 @@ public final class CopyReader {
     }
     batchRows++;
     rowCount++;
-    for (Vector vector : vectors) {
-      if (vector.size < batchRows) {
-        vector.addNull();
+    for (int column = 0; column < vectors.length; column++) {
+      if (vectors[column].size < batchRows && defaults.isEmpty()) {
+        vectors[column].addNull();
+      } else if (vectors[column].size < batchRows) {
+        vectors[column].addFrom(defaults.get(column), 0);
       }
     }
   }

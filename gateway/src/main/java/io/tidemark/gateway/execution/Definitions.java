@@ -8,8 +8,9 @@ import io.tidemark.plan.Statement;
 final class Definitions {
   private Definitions() {}
 
-  static Execution start(Session session, Planning planning, Statement.Ddl ddl, boolean last) {
+  static Execution start(Session session, Planning planning, Statement.Ddl bound, boolean last) {
     Writes.checkWritable(session);
+    Statement.Ddl ddl = Defaults.filledIn(bound, planning.snapshot().timeMicros());
     if (last && !session.inBlock() && session.transaction().isUnchanged()) {
       planning.close();
       return Pending.after(
@@ -31,6 +32,8 @@ final class Definitions {
           "CREATE " + Statement.ObjectKind.of(replace.versions().getFirst()).keywords();
       case Statement.Drop drop -> "DROP " + drop.kind().keywords();
       case Statement.PauseSource _, Statement.ReconnectSource _ -> "ALTER SOURCE";
+      case Statement.Rename rename -> "ALTER " + rename.kind().keywords();
+      case Statement.AddColumns change -> "ALTER " + Statement.ObjectKind.of(change.widened()).keywords();
       case Statement.Steps _ -> "COMMIT";
       case Statement.ChangeRights rights -> rights.grants() ? "GRANT" : "REVOKE";
       case Statement.ChangeUser user -> user.verb() + " ROLE";

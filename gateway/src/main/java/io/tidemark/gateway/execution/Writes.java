@@ -71,7 +71,8 @@ final class Writes {
             table,
             copy.columns(),
             session.variables().current().zone(),
-            rows -> writes.insert(table, rows)),
+            rows -> writes.insert(table, rows))
+.withDefaults(Defaults.of(table, planning.snapshot().timeMicros())),
         writes::room);
   }
 

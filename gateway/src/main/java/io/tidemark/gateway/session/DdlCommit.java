@@ -49,6 +49,7 @@ record DdlCommit(Services services, CompletableFuture<?> cancel) {
       Relation defined =
           switch (part) {
             case Statement.Create create -> create.relation();
+            case Statement.AddColumns change -> change.widened();
             case Statement.ReconnectSource change -> change.source();
             default -> null;
           };

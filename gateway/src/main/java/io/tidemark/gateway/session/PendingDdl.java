@@ -1,5 +1,7 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.plan.Rels;
+import java.util.stream.Stream;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
@@ -54,6 +56,9 @@ public final class PendingDdl {
 
   /** Returns whether a statement's result would depend on these statements having taken effect. */
   boolean mustPrecede(Plan plan) {
+    if (needsNewColumns(plan.statement())) {
+      return true;
+    }
     if (plan.statement() instanceof Statement.Insert insert) {
       return Lineage.all(insert.rows(), catalog).stream()
           .anyMatch(id ->
@@ -61,6 +66,27 @@ public final class PendingDdl {
                   || (isProvisional(id) && !(catalog.get(id) instanceof Relation.Table)));
     }
     return !plan.calls().isEmpty() || (plan.query() != null && !plan.query().reads().isEmpty());
+  }
+
+  /** Workers know a relation's new columns only once those are committed. */
+  private boolean needsNewColumns(Statement statement) {
+    List<RelationId> used =
+        switch (statement) {
+          case Statement.Insert insert -> Stream.concat(Stream.of(insert.table()), Rels.scanned(insert.rows()).stream()).toList();
+          case Statement.Update update -> List.of(update.table());
+          case Statement.Delete delete -> List.of(delete.table());
+          case Statement.Truncate truncate -> truncate.tables();
+          case Statement.CopyIn copy -> List.of(copy.table());
+          case Statement.Create(Relation.View view, _, _) -> List.copyOf(view.reads());
+          case Statement.Replace replace ->
+              replace.versions().stream().flatMap(version -> version.dependencies().stream()).toList();
+          default -> List.of();
+        };
+    return steps.stream()
+        .anyMatch(step ->
+            step.ddl() instanceof Statement.AddColumns(Relation widened, _)
+                && used.contains(widened.id())
+                && (!isProvisional(widened.id()) || !(statement instanceof Statement.Ddl)));
   }
 
   private boolean isProvisional(RelationId id) {

@@ -117,8 +117,8 @@ public final class Planning implements AutoCloseable {
       if (session.inBlock()) {
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED,
-            "a query after CREATE, ALTER or DROP in the same transaction block is not supported;"
-                + " commit first, or turn on autocommit");
+            "a query after CREATE, ALTER or DROP, or the use of a relation after ADD COLUMN, in the same"
+ + " transaction block is not supported; commit first, or turn on autocommit");
       }
       close();
       earlyCommit = session.commit();

@@ -1,5 +1,6 @@
 package io.tidemark.query.write;
 
+import java.util.ArrayList;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
@@ -39,8 +40,17 @@ final class RowEdit {
     this.condition = expressions.getFirst();
     this.test = new RowTest(execution, condition);
     this.newRow =
-        write instanceof Statement.Update update ? new Formula(execution, update.newRow()) : null;
+        write instanceof Statement.Update update ? new Formula(execution, wholeRow(update, table)) : null;
     this.matches = new RowBuffer(Shape.whole(table.types()));
+  }
+
+  /** Columns that were added after the statement was bound stay as they are. */
+  private static List<Expr> wholeRow(Statement.Update update, Relation.Table table) {
+    List<Expr> row = new ArrayList<>(update.newRow());
+    while (row.size() < table.columns().size()) {
+      row.add(new Expr.ColumnRef(row.size(), table.columns().get(row.size()).type()));
+    }
+    return row;
   }
 
   static List<Expr.Parameter> parametersOf(Statement.Write write) {

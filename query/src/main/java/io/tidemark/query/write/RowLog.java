@@ -1,5 +1,7 @@
 package io.tidemark.query.write;
 
+import io.tidemark.expression.Evaluator;
+import io.tidemark.types.Vector;
 import io.tidemark.plan.Relation;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
@@ -16,10 +18,15 @@ final class RowLog {
   private final RowCodec codec;
   private final WriteBudget budget;
   private final List<byte[]> batches = new ArrayList<>();
+
+  /** Rows that were sent before the table gained columns get these values there. */
+  private final List<Vector> added = new ArrayList<>();
+
   private long rowCount;
 
   RowLog(Relation.Table table, WriteBudget budget) {
     this(table.types(), budget);
+    table.addedValues().forEach(value -> added.add(Evaluator.valueOf(value)));
   }
 
   RowLog(List<SqlType> types, WriteBudget budget) {
@@ -96,12 +103,12 @@ final class RowLog {
 
   /** Returns the batches, each decoded only when it is reached. */
   Stream<Batch> batches() {
-    return batches.stream().map(codec::decodeBatch);
+    return batches.stream().map(each -> codec.decodeBatch(each, added));
   }
 
   /** Returns a supplier of each batch. */
   List<Supplier<Batch>> deferred() {
-    return batches.stream().<Supplier<Batch>>map(each -> () -> codec.decodeBatch(each)).toList();
+    return batches.stream().<Supplier<Batch>>map(each -> () -> codec.decodeBatch(each, added)).toList();
   }
 
   void writeTo(WireWriter out) {

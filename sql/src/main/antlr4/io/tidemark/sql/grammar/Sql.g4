@@ -34,6 +34,10 @@ definition
   | 'alter' 'source' qualifiedName (pause='pause' | 'resume' withOptions?)    # alterSource
   | 'alter' 'source' qualifiedName 'set' '(' option (',' option)* ')'         # reconnectSource
   | 'alter' 'materialized' 'view' qualifiedName 'resume'                      # resumeView
+  | 'alter' (kind='source' | kind='table' | kind='materialized' 'view' | kind='view' | kind='index')
+      ('if' exists='exists')? 'only'? qualifiedName 'rename' 'to' name        # rename
+  | 'alter' (kind='source' | kind='table') ('if' exists='exists')? 'only'? qualifiedName
+      addColumn (',' addColumn)*                                              # addColumns
   | verb=('create' | 'alter') ('user' | 'role') name 'with'? userOption*      # defineUser
   | 'drop' ('user' | 'role') ('if' exists='exists')? name                     # dropUser
   | (verb='grant' granted 'to' | verb='revoke' granted 'from') grantee (',' grantee)*
@@ -57,7 +61,12 @@ indexKey: (name | expression) ('asc' | descending='desc')? ('nulls' nulls=('firs
 tableElements: '(' (tableElement (',' tableElement)*)? ')';
 tableElement: ('constraint' name)? 'primary' 'key' nameList | columnDefinition;
 columnDefinition: name type columnConstraint*;
-columnConstraint: ('constraint' name)? (primaryKey='primary' 'key' | not='not'? 'null');
+addColumn: 'add' 'column'? ifNotExists? columnDefinition;
+
+columnConstraint
+  : ('constraint' name)? (primaryKey='primary' 'key' | not='not'? 'null' | 'default' expression)
+  ;
+
 withOptions: 'with' '(' option (',' option)* ')';
 option: label ('.' label)* '=' optionValue;
 optionValue: STRING | sign=('-' | '+')? NUMBER | label;
@@ -299,7 +308,7 @@ bareLabel
   | 'ordinality'
   | 'set' | 'show' | 'source' | 'start' | 'stdin' | 'stdout' | 'substring' | 'time' | 'timestamp'
   | 'transaction' | 'trim' | 'uncommitted' | 'unknown' | 'update' | 'values' | 'varchar' | 'view'
-  | 'work' | 'write' | 'zone'
+  | 'work' | 'write' | 'zone' | 'add' | 'rename'
   | 'conflict' | 'continue' | 'identity' | 'nothing' | 'restart' | 'truncate'
   | 'database' | 'privileges' | 'revoke' | 'schema' | 'tables'
   | 'current' | 'exclude' | 'following' | 'groups' | 'no' | 'others' | 'preceding' | 'range' | 'ties'

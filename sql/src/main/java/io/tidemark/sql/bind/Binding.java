@@ -110,8 +110,8 @@ public final class Binding {
 
   private Relation find(QualifiedNameContext written) {
     String name = Names.relation(written);
-    return catalog
-        .find(name)
+    return inputs.meaningOf(name).flatMap(catalog::find)
+        .or(() -> catalog.find(name))
         .or(() -> catalogTerms.relation(name))
         .orElseThrow(() ->
             name.startsWith("pg_") || name.startsWith("information_schema.")

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Definition;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -47,15 +48,23 @@ public final class Inputs {
     return viewDepth > 0 && earlier != null ? Zone.named(earlier.timeZone()) : zone;
   }
 
+  /** Returns the user's relation that a name meant when the text being bound was written. */
+  Optional<RelationId> meaningOf(String name) {
+    return Optional.ofNullable(earlier)
+        .flatMap(definition -> definition.input(name))
+        .map(Definition.Input::relation)
+        .filter(id -> id.value() >= Catalog.FIRST_USER_ID);
+  }
+
   /** Returns the columns of a relation that the text being bound sees, given all that it has. */
   public List<Output> visible(Relation relation, List<Output> columns) {
-    List<Column> seen =
+    Definition.Input input =
         Optional.ofNullable(earlier)
-            .flatMap(definition -> definition.input(relation.name()))
-            .map(Definition.Input::columns)
-            .orElse(relation.columns());
+            .flatMap(definition -> definition.input(relation.id()))
+            .orElseGet(() -> new Definition.Input(relation.id(), relation.name(), relation.columns()));
+    List<Column> seen = input.columns();
     if (viewDepth == 0) {
-      named.put(relation.id(), new Definition.Input(relation.id(), relation.name(), seen));
+      named.put(relation.id(), input);
     }
     return seen.equals(relation.columns())
         ? columns

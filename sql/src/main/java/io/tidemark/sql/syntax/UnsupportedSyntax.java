@@ -26,7 +26,9 @@ final class UnsupportedSyntax {
           commit prepared, rollback prepared, discard plans, discard sequences, discard temp,
           set role, set constraints, set schema, set names, set transaction snapshot,
           set session authorization, reset session authorization, show session authorization,
-          alter table, alter materialized view, alter view, alter index, create unique index,
+          alter table = this form of ALTER TABLE, alter source ? drop = DROP COLUMN,
+          alter materialized view = this form of ALTER MATERIALIZED VIEW,
+          alter view = this form of ALTER VIEW, alter index = this form of ALTER INDEX, create unique index,
 
           create or replace function, create or replace procedure, create temp, create temporary,
           create unlogged, create recursive, create global, create local\
@@ -72,7 +74,7 @@ final class UnsupportedSyntax {
           "create",
           phrases(
               """
-              default = DEFAULT for a column, collate = COLLATE for a column, exclude, include,
+              collate = COLLATE for a column, exclude, include,
               with check option, with ? check option = WITH CHECK OPTION,
               table ? as = CREATE TABLE AS, table ? . ? as = CREATE TABLE AS,
               table if not exists ? as = CREATE TABLE AS, ( like = CREATE TABLE LIKE\

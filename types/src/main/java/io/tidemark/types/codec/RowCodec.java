@@ -72,6 +72,11 @@ public final class RowCodec extends TupleCodec {
 
   /** Decodes what {@link #encodeBatch} wrote, into new vectors. */
   public Batch decodeBatch(byte[] data) {
+    return decodeBatch(data, List.of());
+  }
+
+  /** Does the same, given a value for each of the last columns in case the batch ends before it. */
+  public Batch decodeBatch(byte[] data, List<Vector> fillers) {
     int size = rowCountOf(data);
     int at = Varints.skip(data, 0);
     long[] weights = Varints.read(data, at++) == 0 ? null : new long[size];
@@ -83,8 +88,13 @@ public final class RowCodec extends TupleCodec {
     for (int f = 0; f < fields.length; f++) {
       columns[f] = Vector.of(fields[f].type());
       columns[f].reserve(size);
+      int filler = at < data.length ? -1 : f - fields.length + fillers.size();
       for (int row = 0; row < size; row++) {
-        at = read(fields[f], data, at, columns[f]);
+        if (filler < 0) {
+          at = read(fields[f], data, at, columns[f]);
+        } else {
+          columns[f].addFrom(fillers.get(filler), 0);
+        }
       }
     }
     return new Batch(columns, size, weights);

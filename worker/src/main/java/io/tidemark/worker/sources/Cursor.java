@@ -75,9 +75,9 @@ final class Cursor implements AutoCloseable {
     }
   }
 
-  /** Goes on from the same positions with other options, such as a new password. */
+  /** Goes on from the same positions with other columns, or options such as a new password. */
   synchronized void connectAs(Relation.Source current) {
-    if (!current.options().equals(source.options())) {
+    if (!current.options().equals(source.options()) || !current.columns().equals(source.columns())) {
       close();
       source = current;
     }

@@ -1,5 +1,8 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.grammar.SqlParser.AddColumnsContext;
+import io.tidemark.sql.grammar.SqlParser.RenameContext;
+import org.antlr.v4.runtime.Token;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -47,9 +50,9 @@ final class DefinitionBinder {
   static Statement bind(DefinitionContext definition, String script, Binding binding) {
     return switch (definition) {
       case CreateSourceContext create ->
-          new Statement.Create(source(create), create.ifNotExists() != null, false);
+          new Statement.Create(source(create, binding), create.ifNotExists() != null, false);
       case CreateTableContext create ->
-          new Statement.Create(table(create), create.ifNotExists() != null, false);
+          new Statement.Create(table(create, binding), create.ifNotExists() != null, false);
       case CreateViewContext create -> {
         if (create.ifNotExists() != null && create.replace != null) {
           throw Errors.syntax("OR REPLACE and IF NOT EXISTS cannot be used together");
@@ -69,6 +72,10 @@ final class DefinitionBinder {
           new Statement.Create(
               ViewBinder.bind(create, script, binding), create.ifNotExists() != null, false);
       case DropContext drop -> drop(drop);
+      case RenameContext rename ->
+          new Statement.Rename(
+              kindOf(rename.kind), userName(rename.qualifiedName()), rename.exists != null, rename.name().getText());
+      case AddColumnsContext alter -> AlterBinder.bind(alter, kindOf(alter.kind), binding);
       case AlterSourceContext alter ->
           new Statement.PauseSource(
               userName(alter.qualifiedName()), alter.pause != null, skipsGaps(alter.withOptions()));
@@ -82,11 +89,9 @@ final class DefinitionBinder {
     };
   }
 
-  private static Relation source(CreateSourceContext create) {
-    TableElements elements = new TableElements(create.tableElements());
-    if (!elements.primaryKey().containsAll(elements.notNull())) {
-      throw SqlException.unsupported("NOT NULL on a column of a source");
-    }
+  private static Relation source(CreateSourceContext create, Binding binding) {
+    TableElements elements = new TableElements(create.tableElements(), binding);
+    elements.checkForSource();
     Map<String, String> options = new LinkedHashMap<>(Options.of(create.withOptions()));
     if (options.containsKey("key_column")
         || elements.primaryKey().stream()
@@ -100,7 +105,7 @@ final class DefinitionBinder {
         elements.columns(),
         elements.primaryKey(),
         options,
-        false);
+        false).widened(elements.columns(), elements.defaults());
   }
 
   private static boolean skipsGaps(@Nullable WithOptionsContext with) {
@@ -132,15 +137,15 @@ final class DefinitionBinder {
     return new Statement.ReconnectSource(source.with(options, source.paused()));
   }
 
-  private static Relation table(CreateTableContext create) {
+  private static Relation table(CreateTableContext create, Binding binding) {
     refuseOptions(create.withOptions(), "table");
-    TableElements elements = new TableElements(create.tableElements());
+    TableElements elements = new TableElements(create.tableElements(), binding);
     return new Relation.Table(
         UNASSIGNED,
         userName(create.qualifiedName()),
         elements.columns(),
         elements.primaryKey(),
-        elements.notNull());
+        elements.notNull(), false, elements.defaults());
   }
 
   static void refuseOptions(@Nullable WithOptionsContext with, String kind) {
@@ -150,18 +155,20 @@ final class DefinitionBinder {
     }
   }
 
-  private static Statement drop(DropContext drop) {
-    Statement.ObjectKind kind =
-        switch (drop.kind.getText()) {
+  private static Statement.ObjectKind kindOf(Token keyword) {
+    return switch (keyword.getText()) {
           case "source" -> Statement.ObjectKind.SOURCE;
           case "table" -> Statement.ObjectKind.TABLE;
           case "view" -> Statement.ObjectKind.VIEW;
           case "index" -> Statement.ObjectKind.INDEX;
           default -> Statement.ObjectKind.MATERIALIZED_VIEW;
         };
+  }
+
+  private static Statement drop(DropContext drop) {
     List<String> names =
         drop.qualifiedName().stream().map(DefinitionBinder::userName).distinct().toList();
-    return new Statement.Drop(kind, names, drop.exists != null, drop.cascade != null);
+    return new Statement.Drop(kindOf(drop.kind), names, drop.exists != null, drop.cascade != null);
   }
 
   /** Returns the name of a relation that users may define, which lies in the schema public. */

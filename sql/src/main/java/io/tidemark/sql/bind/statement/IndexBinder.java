@@ -51,8 +51,9 @@ final class IndexBinder {
       key.putIfAbsent(column, new SortKey(column, descending, nullsFirst));
     }
     String name = create.index != null ? create.index.getText() : nameFor(base, create, binding);
+    String written = Names.relation(create.qualifiedName());
     Definition definition =
-        new Definition(sql, List.of(new Definition.Input(base.id(), base.name(), base.columns())));
+        new Definition(sql, List.of(new Definition.Input(base.id(), written, base.columns())));
     return new Relation.View(
         DefinitionBinder.UNASSIGNED,
         name,

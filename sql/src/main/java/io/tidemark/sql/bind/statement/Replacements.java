@@ -1,5 +1,7 @@
 package io.tidemark.sql.bind.statement;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Definition;
@@ -49,8 +51,12 @@ final class Replacements {
     }
 
     Catalog after = with(catalog.removing(replaced), version);
+    Map<RelationId, RelationId> successors = new HashMap<>();
+    successors.put(old.id(), after.userRelations().getLast().id());
     for (Relation dependent : affected.subList(1, affected.size())) {
-      after = with(after, bindAgain((Relation.Derived) dependent, after, old));
+      Relation moved = dependent.renumbered(id -> successors.getOrDefault(id, id));
+      after = with(after, bindAgain((Relation.Derived) moved, after, old));
+      successors.put(dependent.id(), after.userRelations().getLast().id());
     }
     List<Relation> all = after.userRelations();
     boolean discards = ViewOptions.discardHistory(Options.of(with));
@@ -126,19 +132,8 @@ final class Replacements {
     DefinitionContext statement = parse(definition);
     Binding binding = new Binding(catalog, new Parameters(List.of()), statement, definition);
     try {
-      Relation.Derived bound = ViewBinder.bind(statement, definition.sql(), binding);
-      // An index that chose its own name might now choose another.
-      return bound instanceof Relation.View view
-          ? new Relation.View(
-              view.id(),
-              dependent.name(),
-              view.columns(),
-              view.definition(),
-              view.plan(),
-              view.options(),
-              view.indexKey(),
-              false)
-          : bound;
+      // It may have been renamed, and an index that chose its own name might now choose another.
+      return ViewBinder.bind(statement, definition.sql(), binding).renamed(dependent.name());
     } catch (SqlException e) {
       throw Errors.of(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,

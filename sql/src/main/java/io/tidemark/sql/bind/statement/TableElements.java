@@ -1,5 +1,19 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.bind.Namespace;
+import io.tidemark.sql.bind.Scope;
+import io.tidemark.sql.bind.scalar.Clause;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.plan.ColumnDefault;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Relation;
+import io.tidemark.sql.bind.query.QueryBinder;
+import io.tidemark.sql.grammar.SqlParser.ExpressionContext;
+import io.tidemark.sql.logical.SessionFunctions;
+import io.tidemark.sql.optimize.ConstantFolding;
+import io.tidemark.sql.subquery.Subqueries;
+import java.util.stream.Stream;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.TypeBinder;
@@ -18,13 +32,17 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
-/** The columns and constraints of a CREATE TABLE or CREATE SOURCE. */
+/** The columns and constraints of a CREATE TABLE, CREATE SOURCE or ADD COLUMN. */
 final class TableElements {
   private final List<Column> columns = new ArrayList<>();
   private final SortedSet<Integer> notNull = new TreeSet<>();
   private final List<Integer> primaryKey;
 
-  TableElements(TableElementsContext elements) {
+  private final List<ColumnDefault> defaults = new ArrayList<>();
+  private final Binding binding;
+
+  TableElements(TableElementsContext elements, Binding binding) {
+    this.binding = binding;
     List<List<String>> keys = new ArrayList<>();
     for (TableElementContext element : elements.tableElement()) {
       if (element.columnDefinition() == null) {
@@ -50,6 +68,21 @@ final class TableElements {
     notNull.addAll(primaryKey);
   }
 
+  /** Takes only the columns that ADD COLUMN adds to a relation, which follow its own. */
+  TableElements(Relation relation, List<ColumnDefinitionContext> added, Binding binding) {
+    this.binding = binding;
+    primaryKey = List.of();
+    columns.addAll(relation.columns());
+    List<List<String>> keys = new ArrayList<>();
+    added.forEach(definition -> addColumn(definition, keys));
+    if (!keys.isEmpty()) {
+      throw SqlException.unsupported("adding a PRIMARY KEY");
+    }
+    if (columns.size() > Limits.COLUMNS) {
+      throw Limits.tooLarge(Limits.COLUMNS, "columns");
+    }
+  }
+
   private void addColumn(ColumnDefinitionContext definition, List<List<String>> keys) {
     String name = definition.name().getText();
     Set<Boolean> allowsNull = new HashSet<>();
@@ -57,7 +90,9 @@ final class TableElements {
       if (constraint.primaryKey != null) {
         keys.add(List.of(name));
       }
-      allowsNull.add(constraint.primaryKey == null && constraint.not == null);
+      if (constraint.expression() == null) {
+        allowsNull.add(constraint.primaryKey == null && constraint.not == null);
+      }
     }
     if (allowsNull.size() > 1) {
       throw Errors.syntax("conflicting NULL/NOT NULL declarations for column \"" + name + "\"");
@@ -66,6 +101,45 @@ final class TableElements {
       notNull.add(columns.size());
     }
     columns.add(new Column(name, TypeBinder.bind(definition.type())));
+    List<ExpressionContext> values =
+        definition.columnConstraint().stream()
+            .flatMap(constraint -> Stream.ofNullable(constraint.expression()))
+            .toList();
+    if (values.size() > 1) {
+      throw Errors.syntax("multiple default values specified for column \"" + name + "\"");
+    }
+    values.forEach(value -> defaults.add(new ColumnDefault(columns.size() - 1, defaultOf(value), null)));
+  }
+
+  private Expr defaultOf(ExpressionContext written) {
+    Expr value =
+        new QueryBinder(binding)
+            .expressions(Scope.ROOT.nest(Namespace.EMPTY), Clause.plain("DEFAULT expressions"))
+            .bind(written);
+    if (Subqueries.occurIn(value)) {
+      throw SqlException.unsupported("a subquery in DEFAULT");
+    }
+    if (Exprs.anyMatch(value, part -> part instanceof Expr.Parameter
+        || (part instanceof Expr.Call call && !call.function().equals("now") && !SessionFunctions.isImmutable(call.function())))) {
+      throw SqlException.unsupported("a DEFAULT that depends on anything but now()");
+    }
+    return ConstantFolding.fold(binding.typing().assign(value, columns.getLast()));
+  }
+
+  /** Refuses what only tables can have. */
+  void checkForSource() {
+    if (!primaryKey.containsAll(notNull)) {
+      throw SqlException.unsupported("NOT NULL on a column of a source");
+    }
+    for (ColumnDefault each : defaults) {
+      if (primaryKey.contains(each.column()) || !(each.value() instanceof Expr.Literal)) {
+        throw SqlException.unsupported("a DEFAULT in a source that is no constant, or is for its key,");
+      }
+    }
+  }
+
+  List<ColumnDefault> defaults() {
+    return List.copyOf(defaults);
   }
 
   private static int keyPosition(List<String> names, String name) {

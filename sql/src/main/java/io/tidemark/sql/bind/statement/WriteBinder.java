@@ -1,5 +1,7 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.plan.ColumnDefault;
+import java.util.stream.IntStream;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.OnConflict;
 import io.tidemark.plan.Relation;
@@ -41,9 +43,10 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Binds INSERT, UPDATE, DELETE and TRUNCATE. No column has a default, so DEFAULT is NULL. */
+/** Binds INSERT, UPDATE, DELETE and TRUNCATE. */
 final class WriteBinder {
-  private static final Expr DEFAULT = Exprs.nullOf(SqlType.UNKNOWN);
+  /** Stands for the word DEFAULT until its column is known. */
+  private static final Expr DEFAULT = new Expr.Literal("DEFAULT", SqlType.BOOLEAN);
 
   private final Binding binding;
   private final QueryBinder queries;
@@ -123,12 +126,18 @@ final class WriteBinder {
       throw Errors.syntax("INSERT has more target columns than expressions");
     }
     List<Expr> row = new ArrayList<>();
-    table.columns().forEach(column -> row.add(Exprs.nullOf(column.type())));
+    IntStream.range(0, table.columns().size()).forEach(column -> row.add(ColumnDefault.of(table, column)));
     for (int i = 0; i < values.size(); i++) {
       int position = positions.get(i);
-      row.set(position, binding.typing().assign(values.get(i), table.columns().get(position)));
+      row.set(position, assigned(values.get(i), table, position));
     }
     return List.copyOf(row);
+  }
+
+  private Expr assigned(Expr value, Relation.Table table, int column) {
+    return value.equals(DEFAULT)
+        ? ColumnDefault.of(table, column)
+        : binding.typing().assign(value, table.columns().get(column));
   }
 
   private Statement update(UpdateContext update) {
@@ -158,7 +167,7 @@ final class WriteBinder {
         }
         Expr value = expressions.bind(cells.get(i)).orElse(DEFAULT);
         row.set(
-            position, overOneRow(binding.typing().assign(value, table.columns().get(position))));
+            position, overOneRow(assigned(value, table, position)));
       }
     }
     return List.copyOf(row);

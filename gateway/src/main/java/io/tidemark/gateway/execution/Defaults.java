@@ -1,0 +1,60 @@
+package io.tidemark.gateway.execution;
+
+import io.tidemark.expression.Evaluator;
+import io.tidemark.plan.ColumnDefault;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+/** Computes columns' defaults where no query does. */
+final class Defaults {
+  private Defaults() {}
+
+  /** Returns a vector for each column, with the default's value at an epoch's time. */
+  static List<Vector> of(Relation table, long timeMicros) {
+    return IntStream.range(0, table.columns().size())
+        .mapToObj(column -> valueOf(ColumnDefault.of(table, column), timeMicros))
+        .toList();
+  }
+
+  /** Returns the statement with what a table's existing rows get in its new columns. */
+  static Statement.Ddl filledIn(Statement.Ddl ddl, long timeMicros) {
+    if (!(ddl instanceof Statement.AddColumns(Relation.Table table, int earlierWidth))) {
+      return ddl;
+    }
+    List<ColumnDefault> defaults = new ArrayList<>(table.defaults());
+    defaults.replaceAll(each ->
+        each.column() < earlierWidth
+            ? each
+            : new ColumnDefault(
+                each.column(),
+                each.value(),
+                literal(table.types().get(each.column()), valueOf(each.value(), timeMicros))));
+    return new Statement.AddColumns(
+        new Relation.Table(
+            table.id(), table.name(), table.columns(), table.primaryKey(), table.notNull(), false, defaults),
+        earlierWidth);
+  }
+
+  private static Vector valueOf(Expr value, long timeMicros) {
+    LongVector now = new LongVector();
+    now.add(timeMicros);
+    return Evaluator.valueOf(at(value, literal(SqlType.TIMESTAMPTZ, now)));
+  }
+
+  private static Expr at(Expr expr, Expr now) {
+    return expr instanceof Expr.Call call && call.function().equals("now")
+        ? now
+        : expr.mapChildren(child -> at(child, now));
+  }
+
+  private static Expr.Literal literal(SqlType type, Vector value) {
+    return new Expr.Literal(value.isNull(0) ? null : TextFormat.format(type, value, 0), type);
+  }
+}

@@ -1,0 +1,80 @@
+package io.tidemark.sql.bind.statement;
+
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.grammar.SqlParser.AddColumnContext;
+import io.tidemark.sql.grammar.SqlParser.AddColumnsContext;
+import io.tidemark.plan.ColumnDefault;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.sql.grammar.SqlParser.ColumnDefinitionContext;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+/** Binds ADD COLUMN. */
+final class AlterBinder {
+  private AlterBinder() {}
+
+  static Statement bind(AddColumnsContext alter, Statement.ObjectKind kind, Binding binding) {
+    Statement nothing = new Statement.Nothing("ALTER " + kind.keywords());
+    String name = DefinitionBinder.userName(alter.qualifiedName());
+    if (alter.exists != null && binding.catalog().find(name).isEmpty()) {
+      return nothing;
+    }
+    Relation relation = binding.relation(alter.qualifiedName());
+    kind.require(relation);
+    if (relation instanceof Relation.Virtual) {
+      throw Errors.of(SqlState.INSUFFICIENT_PRIVILEGE, "\"%s\" is a system table", name);
+    }
+    Set<String> names = relation.columns().stream().map(Column::name).collect(Collectors.toCollection(HashSet::new));
+    List<ColumnDefinitionContext> added = new ArrayList<>();
+    for (AddColumnContext each : alter.addColumn()) {
+      String column = each.columnDefinition().name().getText();
+      if (names.add(column)) {
+        added.add(each.columnDefinition());
+      } else if (each.ifNotExists() == null) {
+        throw Errors.of(
+            SqlState.DUPLICATE_COLUMN, "column \"%s\" of relation \"%s\" already exists", column, name);
+      }
+    }
+    return added.isEmpty()
+        ? nothing
+        : new Statement.AddColumns(
+            widened(relation, new TableElements(relation, added, binding)), relation.columns().size());
+  }
+
+  private static Relation widened(Relation relation, TableElements elements) {
+    List<Column> columns = elements.columns();
+    List<ColumnDefault> defaults = new ArrayList<>(relation.defaults());
+    for (int column = relation.columns().size(); column < columns.size(); column++) {
+      Expr.Literal none = new Expr.Literal(null, columns.get(column).type());
+      Expr value = none;
+      for (ColumnDefault given : elements.defaults()) {
+        value = given.column() == column ? given.value() : value;
+      }
+      if (relation instanceof Relation.Table
+          && elements.notNull().contains(column)
+          && value instanceof Expr.Literal literal
+          && literal.text() == null) {
+        throw SqlException.unsupported("adding a NOT NULL column without a DEFAULT");
+      }
+      // The gateway computes any other value, at the statement's time.
+      defaults.add(new ColumnDefault(column, value, value instanceof Expr.Literal literal ? new Expr.Literal(literal.text(), none.type()) : none));
+    }
+    if (relation instanceof Relation.Table table) {
+      return new Relation.Table(
+          table.id(), table.name(), columns, table.primaryKey(),
+          Stream.concat(table.notNull().stream(), elements.notNull().stream()).toList(),
+          false, List.copyOf(defaults));
+    }
+    elements.checkForSource();
+    return ((Relation.Source) relation).widened(columns, List.copyOf(defaults));
+  }
+}
