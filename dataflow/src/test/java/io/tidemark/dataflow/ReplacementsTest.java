@@ -54,6 +54,17 @@ class ReplacementsTest {
             "SELECT DISTINCT ON (k) k, m, c FROM (%s) g ORDER BY k, c DESC, m".formatted(GROUPS),
             GROUPS + " HAVING sum(v) > 10"),
         List.of(
+            "SELECT DISTINCT ON (m) k, m, s FROM (%s) g ORDER BY m, s, c, k".formatted(GROUPS),
+            "SELECT DISTINCT ON (m) k, m, s + 1 AS z FROM (%s) g ORDER BY m, s, c, k".formatted(GROUPS),
+            "SELECT DISTINCT ON (m) k, m, c FROM (%s) g ORDER BY m, c, k".formatted(GROUPS),
+            "SELECT DISTINCT ON (m) k, m, c + 1 AS z FROM (%s) g ORDER BY m, c, k".formatted(GROUPS),
+            "SELECT DISTINCT ON (k) k, m FROM (%s) g ORDER BY k, s, m".formatted(GROUPS),
+            GROUPS),
+        List.of(
+            GROUPS,
+            "SELECT DISTINCT ON (k) k, m, s FROM (%s) g ORDER BY k, s, m".formatted(GROUPS),
+            "SELECT DISTINCT ON (k) k, m, -s AS z FROM (%s) g ORDER BY k, s, m".formatted(GROUPS)),
+        List.of(
             "SELECT k, sum(v) AS sold, sum(w) AS carted FROM %s GROUP BY k".formatted(MOVES),
             "SELECT k, sum(w) - sum(v) AS rest FROM %s GROUP BY k HAVING k > 0".formatted(MOVES),
             "SELECT g.k, b.t FROM (SELECT k, sum(w) AS w FROM %s GROUP BY k) g JOIN bag b ON b.k = g.k WHERE w > b.v"

@@ -24,8 +24,10 @@ public record Inheritance(
    *
    * @param owner the version that made the tables, which may be long gone
    * @param holdsRows whether the owner's part 0 is among them, laid out as a view's own table
+   * @param partition the keys by which an aggregate's groups lie together for a ranking of them. That
+   *     ranking has them too, and then stores no losers of its own.
    */
-  public record Tables(RelationId owner, int firstPart, int partCount, boolean holdsRows) {
+  public record Tables(RelationId owner, int firstPart, int partCount, boolean holdsRows, List<Integer> partition) {
     public IntStream parts() {
       return IntStream.concat(
           IntStream.range(firstPart, firstPart + partCount),
@@ -35,6 +37,15 @@ public record Inheritance(
 
   public Optional<Kept> of(int operator) {
     return kept.stream().filter(each -> each.operator == operator).findAny();
+  }
+
+  /**
+   * Returns whether a ranking may look its losers up in the aggregate below it. A new one may not in
+   * a kept aggregate, which has groups that it has yet to load.
+   */
+  public boolean mayShareGroups(int aggregate, int ranking) {
+    return of(aggregate).isEmpty()
+        || of(ranking).filter(kept -> !kept.tables.partition.isEmpty()).isPresent();
   }
 
   Inheritance renumbered(UnaryOperator<RelationId> ids) {

@@ -32,6 +32,13 @@ record RankedGroups(Node.Grouping node, Pipeline reordered) {
         || !spec.keyTypes().stream().allMatch(KeyCodec::isLossless)) {
       return Optional.empty();
     }
+    return Optional.of(by(grouping, partition));
+  }
+
+  /** Returns the aggregate laid out by the keys at some positions. */
+  static RankedGroups by(Node.Grouping grouping, List<Integer> partition) {
+    AggregateSpec spec = grouping.spec();
+    int keyCount = spec.keys().size();
     List<Integer> order =
         Stream.concat(partition.stream(), IntStream.range(0, keyCount).boxed()).distinct().toList();
     AggregateSpec leading =
@@ -47,7 +54,7 @@ record RankedGroups(Node.Grouping node, Pipeline reordered) {
             .mapToObj(column -> column < keyCount ? order.indexOf(column) : column)
             .toList();
     TableId table = grouping.table();
-    return Optional.of(
+    return
         new RankedGroups(
             new Node.Grouping(
                 new Input(
@@ -56,6 +63,6 @@ record RankedGroups(Node.Grouping node, Pipeline reordered) {
                 leading,
                 new TableId(table.relation(), table.part(), true),
                 grouping.firstSidePart()),
-            Pipeline.identity(leading.outputTypes()).select(columns)));
+            Pipeline.identity(leading.outputTypes()).select(columns));
   }
 }

@@ -43,8 +43,8 @@ public final class Succession {
     this.shardCount = shardCount;
     this.old = old;
     graphs = new ViewGraphs(catalog, shardCount);
-    oldCompiler = new ViewCompiler(old, graphs, shardCount);
-    oldNodes = oldCompiler.compile().nodes();
+    oldCompiler = compile(old);
+    oldNodes = oldCompiler.nodes();
     oldErrors = errors.stream().filter(error -> error.view().equals(old.id())).toList();
   }
 
@@ -147,14 +147,15 @@ public final class Succession {
     NodeLikeness likeness = new NodeLikeness(catalog, graphs, kept);
     // Each node that is kept can change how those above it are compiled.
     while (true) {
-      List<Node> nodes = compile(keeping(view, kept, List.of(), List.of())).nodes();
+      ViewCompiler compiler = compile(keeping(view, kept, List.of(), List.of()));
+      List<Node> nodes = compiler.nodes();
       List<Integer> pair = null;
       for (int i = kept.isEmpty() ? 0 : kept.lastKey() + 1; pair == null && i < nodes.size(); i++) {
         for (int j = 0; pair == null && j < oldNodes.size(); j++) {
           if (!kept.containsValue(j)
               && !refused.contains(List.of(i, j))
               && isSound(view, j, fitted)
-              && likeness.computeAlike(nodes.get(i), oldNodes.get(j))) {
+              && likeness.computeAlike(compiler.asWritten(i), oldCompiler.asWritten(j))) {
             pair = List.of(i, j);
           }
         }
@@ -235,7 +236,9 @@ public final class Succession {
     return view.inheriting(view.plan(), view.layoutVersion(), new Inheritance(old.id(), nodes, spared, skipped));
   }
 
-  private ViewGraph compile(Relation.View view) {
-    return new ViewCompiler(view, graphs, shardCount).compile();
+  private ViewCompiler compile(Relation.View view) {
+    ViewCompiler compiler = new ViewCompiler(view, graphs, shardCount);
+    var _ = compiler.compile();
+    return compiler;
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.graph;
 
+import java.util.List;
 import io.tidemark.plan.Inheritance;
 import io.tidemark.plan.Relation;
 import io.tidemark.storage.TableId;
@@ -14,6 +15,7 @@ final class TableNames {
   private final Relation.View view;
   private final Map<Integer, Integer> firstParts = new HashMap<>();
   private final Map<Integer, Integer> partCounts = new HashMap<>();
+  private final Map<Integer, List<Integer>> partitions = new HashMap<>();
   private int nextPart = ViewGraph.FIRST_OPERATOR_PART;
 
   TableNames(Relation.View view) {
@@ -34,6 +36,12 @@ final class TableNames {
     return new TableId(of(node, true).owner(), ViewGraph.STORED_PART, ordered);
   }
 
+  /** Notes that a ranking finds its losers in an aggregate, whose groups lie by some keys. */
+  void share(int aggregate, int ranking, List<Integer> partition) {
+    partitions.put(aggregate, partition);
+    partitions.put(ranking, partition);
+  }
+
   TableId next(int node, boolean ordered) {
     int taken = partCounts.getOrDefault(node, 0);
     setAside(node, 1);
@@ -52,7 +60,7 @@ final class TableNames {
     return kept(node)
         .orElseGet(() ->
             new Inheritance.Tables(
-                view.id(), firstParts.getOrDefault(node, 0), partCounts.getOrDefault(node, 0), isLast));
+                view.id(), firstParts.getOrDefault(node, 0), partCounts.getOrDefault(node, 0), isLast, partitions.getOrDefault(node, List.of())));
   }
 
   private Optional<Inheritance.Tables> kept(int node) {

@@ -1,5 +1,8 @@
 package io.tidemark.dataflow.graph;
 
+import java.util.HashMap;
+import java.util.Map;
+import static java.util.Objects.requireNonNull;
 import io.tidemark.plan.Inheritance;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.join.BoundFilter;
@@ -47,6 +50,9 @@ final class ViewCompiler {
 
   private final TableNames tables;
 
+  /** The aggregates, before those above them have laid them out. */
+  private final Map<Integer, Node> asWritten = new HashMap<>();
+
   ViewCompiler(Relation.View view, ViewGraphs others, int shardCount) {
     this.shardCount = shardCount;
     this.view = view;
@@ -57,6 +63,16 @@ final class ViewCompiler {
   /** Returns where the state of a node of the compiled graph lies. */
   Inheritance.Tables tablesOf(int node) {
     return tables.of(node, node == nodes.size() - 1);
+  }
+
+  /** Returns the compiled nodes without what only makes them faster, and changes no state. */
+  List<Node> nodes() {
+    return nodes;
+  }
+
+  /** Returns one of those with its keys in the plan's order. */
+  Node asWritten(int node) {
+    return asWritten.getOrDefault(node, nodes.get(node));
   }
 
   ViewGraph compile() {
@@ -315,6 +331,13 @@ final class ViewCompiler {
     TableId table = newTable(false);
     tables.setAside(nodes.size(), spec.sideTableCount());
     Node.Grouping node = new Node.Grouping(input, spec, table, table.part() + 1);
+    asWritten.put(nodes.size(), node);
+    List<Integer> partition = tables.of(nodes.size(), false).partition();
+    if (!partition.isEmpty()) {
+      RankedGroups kept = RankedGroups.by(node, partition);
+      return add(kept.node(), kept.node().spec().outputTypes(), traitsOf(kept.node()))
+          .with(groups -> groups.then(kept.reordered()));
+    }
     node = tables.heldRows(nodes.size()) ? asTable(node, nodes.size()) : node;
     return add(node, aggregate.types(), traitsOf(node));
   }
@@ -493,8 +516,13 @@ final class ViewCompiler {
         || climbs(topN, rows)) {
       return Optional.empty();
     }
+    if (tables.areKept(index)) {
+      return Optional.of(edge)
+          .filter(_ -> requireNonNull(view.inheritance()).mayShareGroups(index, nodes.size()));
+    }
     return RankedGroups.of(grouping, edge.pipeline(), topN)
         .map(groups -> {
+          tables.share(index, nodes.size(), topN.partition().stream().map(edge.pipeline()::originOf).toList());
           nodes.set(index, groups.node());
           return new Edge(
               edge.origin(), traitsOf(groups.node()), groups.reordered().then(edge.pipeline()));

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.plan.Relation;
 import io.tidemark.dataflow.topn.ListReader;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.dataflow.Dataflow;
@@ -138,6 +139,9 @@ record NodeRunners(
     return edge.origin() instanceof Edge.Upstream(int index)
             && task.graph().nodes().get(index) instanceof Node.Grouping grouping
             && grouping.table().ordered()
+            && !(task.graph().relation() instanceof Relation.View view
+                && view.inheritance() != null
+                && !view.inheritance().mayShareGroups(index, task.index()))
         ? new GroupedPartitions(rowsOf(schedule.producer(task.view(), edge).orElseThrow()), edge)
         : null;
   }
