@@ -271,9 +271,10 @@ public final class ClusterClient implements Cluster {
     // A gateway that is cut off says so before it sends anything, while the outcome is still known.
     return confirmed(loop)
         .thenCompose(snapshot -> {
+          Catalog catalog = catalogFor(ddl, snapshot);
           List<ViewError> errors = ((EpochSnapshot) snapshot).committed().errors();
-          Statement.Ddl planned = Succession.plan(ddl, snapshot.catalog(), snapshot.shardCount(), errors);
-          checkCompiles(planned, snapshot);
+          Statement.Ddl planned = Succession.plan(ddl, catalog, snapshot.shardCount(), errors);
+          checkCompiles(planned, catalog, snapshot);
           return define(planned, cancel);
         })
         .thenCompose(version ->
@@ -430,9 +431,22 @@ public final class ClusterClient implements Cluster {
     return result.thenApply(bytes -> Codec.decode(bytes, Long.class));
   }
 
-  /** Refuses views that workers could not run, before they reach the catalog. */
-  private static void checkCompiles(Statement.Ddl ddl, Snapshot snapshot) {
+  /**
+   * Returns the catalog to try a statement on. A build that is in its way may have failed since the
+   * epoch, so only the coordinators can refuse it for that.
+   */
+  private static Catalog catalogFor(Statement.Ddl ddl, Snapshot snapshot) {
     Catalog catalog = snapshot.catalog();
+    try {
+      var _ = CatalogChanges.apply(catalog, ddl, snapshot.errors());
+      return catalog;
+    } catch (SqlException _) {
+      return catalog.removing(catalog.builds().stream().map(Build::id).toList());
+    }
+  }
+
+  /** Refuses views that workers could not run, before they reach the catalog. */
+  private static void checkCompiles(Statement.Ddl ddl, Catalog catalog, Snapshot snapshot) {
     Catalog after =
         switch (ddl) {
           case Statement.Create(Relation.View view, _, _) -> catalog.adding(view);

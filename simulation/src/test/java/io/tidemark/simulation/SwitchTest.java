@@ -19,7 +19,7 @@ class SwitchTest {
   private static final Duration STEP = Duration.ofMillis(4);
   private static final int STEPS = 30;
   private static final String SENT =
-      "CREATE OR REPLACE MATERIALIZED VIEW sent AS SELECT payer, %d * count(*) AS n FROM wires GROUP BY payer";
+      "CREATE OR REPLACE MATERIALIZED VIEW sent AS SELECT payer, %d * count(*) AS n FROM wires WHERE amount > %d GROUP BY payer";
 
   /** Gives the version that each view is of, or something else if it is not whole. */
   private static final String VERSIONS =
@@ -33,13 +33,23 @@ class SwitchTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void readersSeeOneWholeVersionAndAPinTheOldOne(boolean killsLeader) {
-    Duration undisturbed = new Trial(killsLeader).timeReplacement();
+    Duration undisturbed = new Trial(killsLeader, false).timeReplacement();
     assertThat(undisturbed).isGreaterThan(STEP.multipliedBy(STEPS));
     // Up to the kill, every trial is the same run.
     IntStream.rangeClosed(1, STEPS)
         .parallel()
         .forEach(
-            step -> new Trial(killsLeader).killAfter(undisturbed.minus(STEP.multipliedBy(step))));
+            step -> new Trial(killsLeader, false).killAfter(undisturbed.minus(STEP.multipliedBy(step))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theSameHoldsFromStartToEndOfAReplacementThatKeepsState(boolean killsLeader) {
+    Duration undisturbed = new Trial(killsLeader, true).timeReplacement();
+    IntStream.range(0, STEPS / 2)
+        .parallel()
+        .forEach(step ->
+            new Trial(killsLeader, true).killAfter(undisturbed.multipliedBy(step).dividedBy(STEPS / 2)));
   }
 
   private static final class Trial {
@@ -49,13 +59,17 @@ class SwitchTest {
     private final Session session;
     private final Snapshot before;
 
-    Trial(boolean killsLeader) {
+    private final String replacement;
+
+    Trial(boolean killsLeader, boolean keepsState) {
+      // Another condition makes another aggregate, which has to read the history.
+      replacement = SENT.formatted(2, keepsState ? -1 : -2);
       SimulatedCluster cluster = new SimulatedCluster(simulation, 5, bank.logs);
       append(1000);
       simulation.runFor(Duration.ofSeconds(5));
       session = cluster.sessionOn(simulation.nodes().getLast());
       await(session.define(Bank.SCHEMA.getFirst()));
-      await(session.define(SENT.formatted(1)));
+      await(session.define(SENT.formatted(1, -1)));
       await(
           session.define("CREATE MATERIALIZED VIEW tally AS SELECT count(*) AS events FROM wires"));
       await(session.define("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM sent"));
@@ -71,12 +85,12 @@ class SwitchTest {
 
     Duration timeReplacement() {
       Duration start = simulation.now();
-      await(session.define(SENT.formatted(2)));
+      await(session.define(replacement));
       return simulation.now().minus(start);
     }
 
     void killAfter(Duration delay) {
-      CompletableFuture<Void> replace = session.define(SENT.formatted(2));
+      CompletableFuture<Void> replace = session.define(replacement);
       simulation.runFor(delay);
       assertThat(replace).isNotDone();
       victim.crash();

@@ -26,7 +26,7 @@ final class Versions {
   static String definition(long version) {
     return """
     CREATE OR REPLACE MATERIALIZED VIEW flows AS SELECT %s b.account, %s%d AS worth, c.sent
-    FROM balances AS b JOIN (SELECT payer, count(*) AS sent FROM cheques WHERE payer > %d GROUP BY payer) AS c ON c.payer = b.account\
+    FROM balances AS b JOIN (SELECT payer, count(*) AS sent FROM cheques WHERE amount > %d GROUP BY payer) AS c ON c.payer = b.account\
     """
         .formatted(version % 2 == 0 ? "'even' AS parity," : "", MARK, version, -1 - version / 3);
   }

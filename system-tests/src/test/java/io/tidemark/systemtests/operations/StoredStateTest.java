@@ -1,5 +1,10 @@
 package io.tidemark.systemtests.operations;
 
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import static io.tidemark.systemtests.operations.Sql.await;
 import static io.tidemark.systemtests.operations.Sql.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -113,6 +118,7 @@ class StoredStateTest {
                   "--restore=" + dir.resolve("backup"));
           Connection sql = restored.connect(1)) {
         checkAndGoOn(restored, sql, kafka);
+        evolveWithoutHistory(sql, kafka);
       }
     }
   }
@@ -161,12 +167,39 @@ class StoredStateTest {
         .isEqualTo(Rows.of(sql, "SELECT id FROM t WHERE name || '' = 'name 3'"));
   }
 
-  /** Compares each view with its query, over events that are computed anew. */
+  private void evolveWithoutHistory(Connection sql, KafkaBroker kafka) throws Exception {
+    try (Admin admin = kafka.admin()) {
+      TopicPartition events = new TopicPartition("events", 0);
+      admin.deleteRecords(Map.of(events, RecordsToDelete.beforeOffset(ALL_EVENTS))).all().get();
+    }
+    Map<String, String> wider = new TreeMap<>(views());
+    wider
+        .keySet()
+        .retainAll(
+            Set.of("stream_sums", "stream_extremes", "stream_large_sets", "stream_windows", "joined_groups",
+                "united", "stream_join", "stream_top", "stream_latest", "climbing", "timed_stream"));
+    wider.replaceAll((_, query) -> "SELECT q.*, 1 AS extra FROM (%s) AS q".formatted(query));
+    run(sql, "ALTER SOURCE events ADD COLUMN channel text; ALTER SOURCE items ADD note text; ALTER TABLE unkeyed ADD seen int DEFAULT 1");
+    run(sql, "UPDATE unkeyed SET seen = 2 WHERE k = 1");
+    assertThat(Rows.of(sql, "SELECT DISTINCT k = 1, seen FROM unkeyed")).containsExactlyInAnyOrder("f|1", "t|2");
+    List<String> script = new ArrayList<>();
+    wider.forEach((name, query) -> script.add("CREATE OR REPLACE MATERIALIZED VIEW %s AS %s".formatted(name, query)));
+    run(sql, String.join(";", script));
+    send(sql, kafka, ALL_EVENTS + 1, ALL_EVENTS + 50);
+    awaitEvents(sql, ALL_EVENTS + 50);
+    checkViews(sql, wider, ALL_EVENTS + 50);
+  }
+
   private void checkViews(Connection sql) throws Exception {
+    checkViews(sql, views(), ALL_EVENTS);
+  }
+
+  /** Compares each view with its query, over events that are computed anew. */
+  private static void checkViews(Connection sql, Map<String, String> views, int events) throws Exception {
     run(sql, "BEGIN");
-    for (var view : views().entrySet()) {
+    for (var view : views.entrySet()) {
       String query =
-          "WITH events AS (%s) %s".formatted(EVENTS.formatted(1, ALL_EVENTS), view.getValue());
+          "WITH events AS (%s) %s".formatted(EVENTS.formatted(1, events), view.getValue());
       assertThat(Rows.of(sql, "TABLE " + view.getKey()))
           .as(view.getKey())
           .isNotEmpty()
