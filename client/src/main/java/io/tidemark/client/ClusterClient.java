@@ -1,6 +1,5 @@
 package io.tidemark.client;
 
-import io.tidemark.plan.ViewError;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -13,6 +12,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.SessionOrder;
 import io.tidemark.plan.SessionRow;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.NodeVerb;

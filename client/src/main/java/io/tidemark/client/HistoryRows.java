@@ -1,22 +1,22 @@
 package io.tidemark.client;
 
-import io.tidemark.plan.SkippedRows;
-import io.tidemark.plan.ViewError;
-import java.util.HashMap;
-import java.util.Map;
 import static io.tidemark.client.SystemRows.row;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.Upserts;
+import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewOptions;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the rows of the system tables that say which of a source's events the views count. */

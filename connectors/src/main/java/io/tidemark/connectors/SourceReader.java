@@ -1,9 +1,9 @@
 package io.tidemark.connectors;
 
-import java.util.function.IntFunction;
 import io.tidemark.plan.NeededDeletes;
 import io.tidemark.types.Batch;
 import java.util.Optional;
+import java.util.function.IntFunction;
 
 /**
  * Reads some partitions of one source, for all lanes of a worker. No call blocks. Any thread may

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator;
 
-import java.util.Optional;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.epochs.SourceWatch;
 import io.tidemark.coordinator.placement.Leavers;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -116,7 +116,11 @@ final class Reporter {
         String name =
             id == null || id.value() == 0
                 ? null
-                : catalog.find(id).or(() -> heirOf(id, catalog)).map(Relation::name).orElse("(dropped)");
+                : catalog
+                    .find(id)
+                    .or(() -> heirOf(id, catalog))
+                    .map(Relation::name)
+                    .orElse("(dropped)");
         rows.add(
             new ClusterReport.Stored(
                 node, name, bytes.purpose(), bytes.memoryBytes(), bytes.diskBytes()));
@@ -131,7 +135,8 @@ final class Reporter {
         .views()
         .filter(view ->
             view.inheritance() != null
-                && view.inheritance().kept().stream().anyMatch(kept -> kept.tables().owner().equals(version)))
+                && view.inheritance().kept().stream()
+                    .anyMatch(kept -> kept.tables().owner().equals(version)))
         .findAny();
   }
 

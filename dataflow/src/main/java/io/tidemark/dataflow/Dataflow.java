@@ -1,12 +1,12 @@
 package io.tidemark.dataflow;
 
-import java.util.function.IntFunction;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
 /**

@@ -1,25 +1,23 @@
 package io.tidemark.dataflow;
 
-import io.tidemark.plan.ViewErrors;
-import io.tidemark.dataflow.graph.Succession;
-import io.tidemark.plan.Build;
-import io.tidemark.plan.CatalogChanges;
-import io.tidemark.plan.Statement;
-import io.tidemark.sql.ParsedStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.dataflow.graph.Succession;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.ScratchBudget;
+import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatalogChanges;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewErrors;
-import io.tidemark.dataflow.graph.Succession;
+import io.tidemark.sql.ParsedStatement;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -121,9 +119,11 @@ final class Engine {
   /** Starts to build the new versions that a CREATE OR REPLACE makes. */
   Engine replace(String sql) {
     Statement.Ddl ddl =
-        (Statement.Ddl) ParsedStatement.parseAll(sql).getFirst().bind(catalog, List.of()).statement();
+        (Statement.Ddl)
+            ParsedStatement.parseAll(sql).getFirst().bind(catalog, List.of()).statement();
     return adopt(
-        CatalogChanges.apply(catalog, Succession.plan(ddl, catalog, shards.size(), counted), counted));
+        CatalogChanges.apply(
+            catalog, Succession.plan(ddl, catalog, shards.size(), counted), counted));
   }
 
   /** Finishes the builds, and switches to them. */

@@ -1,5 +1,8 @@
 package io.tidemark.dataflow;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tidemark.plan.Relation;
 import io.tidemark.types.SqlException;
 import java.util.List;
@@ -10,8 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 /** Compares views that have been replaced, while their inputs change, with views built afresh. */
 class ReplacementsTest {
   private static final String SCORED =
@@ -23,7 +25,8 @@ class ReplacementsTest {
   private static final String MOVES =
       "(SELECT k, v, 0 AS w FROM events UNION ALL SELECT k, 0, v FROM carts) moves";
   private static final String JOINED = "events e JOIN bag b ON b.k = e.k";
-  private static final String GROUPS = "SELECT k, v % 7 AS m, count(*) AS c, sum(v) AS s FROM events GROUP BY 1, 2";
+  private static final String GROUPS =
+      "SELECT k, v % 7 AS m, count(*) AS c, sum(v) AS s FROM events GROUP BY 1, 2";
 
   private Random random;
   private RandomQueries queries;
@@ -55,9 +58,11 @@ class ReplacementsTest {
             GROUPS + " HAVING sum(v) > 10"),
         List.of(
             "SELECT DISTINCT ON (m) k, m, s FROM (%s) g ORDER BY m, s, c, k".formatted(GROUPS),
-            "SELECT DISTINCT ON (m) k, m, s + 1 AS z FROM (%s) g ORDER BY m, s, c, k".formatted(GROUPS),
+            "SELECT DISTINCT ON (m) k, m, s + 1 AS z FROM (%s) g ORDER BY m, s, c, k"
+                .formatted(GROUPS),
             "SELECT DISTINCT ON (m) k, m, c FROM (%s) g ORDER BY m, c, k".formatted(GROUPS),
-            "SELECT DISTINCT ON (m) k, m, c + 1 AS z FROM (%s) g ORDER BY m, c, k".formatted(GROUPS),
+            "SELECT DISTINCT ON (m) k, m, c + 1 AS z FROM (%s) g ORDER BY m, c, k"
+                .formatted(GROUPS),
             "SELECT DISTINCT ON (k) k, m FROM (%s) g ORDER BY k, s, m".formatted(GROUPS),
             GROUPS),
         List.of(
@@ -70,7 +75,8 @@ class ReplacementsTest {
             "SELECT g.k, b.t FROM (SELECT k, sum(w) AS w FROM %s GROUP BY k) g JOIN bag b ON b.k = g.k WHERE w > b.v"
                 .formatted(MOVES)),
         List.of(
-            "SELECT b.t, count(*) AS c, max(e.v) AS top, sum(e.v) FROM %s GROUP BY b.t".formatted(JOINED),
+            "SELECT b.t, count(*) AS c, max(e.v) AS top, sum(e.v) FROM %s GROUP BY b.t"
+                .formatted(JOINED),
             "SELECT b.t, sum(e.v) + count(*) AS both_ FROM %s GROUP BY b.t".formatted(JOINED),
             "SELECT max(e.v), b.t FROM %s GROUP BY b.t HAVING count(*) > 3".formatted(JOINED)),
         List.of(
@@ -109,8 +115,10 @@ class ReplacementsTest {
   @Test
   void aDependentKeepsAJoinOfEventsWithColumnsThatStayTheSame() {
     start(1);
-    engine.create("CREATE MATERIALIZED VIEW v AS SELECT k, count(*) AS c, sum(v) AS s FROM events GROUP BY k");
-    engine.create("CREATE MATERIALIZED VIEW above AS SELECT carts.v, c FROM carts JOIN v USING (k)");
+    engine.create(
+        "CREATE MATERIALIZED VIEW v AS SELECT k, count(*) AS c, sum(v) AS s FROM events GROUP BY k");
+    engine.create(
+        "CREATE MATERIALIZED VIEW above AS SELECT carts.v, c FROM carts JOIN v USING (k)");
     replace("SELECT sum(v) IS NULL AS none_, count(*) AS c, k FROM events GROUP BY k");
     assertThat(replayed("above")).isEmpty();
     compare("above");
@@ -240,7 +248,9 @@ class ReplacementsTest {
     String sql = ((Relation.View) engine.commit().relation(name)).definition().sql();
     Relation.View afresh =
         (Relation.View)
-            Sql.create(engine.catalog(), "CREATE MATERIALIZED VIEW afresh" + sql.substring(sql.indexOf(" AS ")))
+            Sql.create(
+                    engine.catalog(),
+                    "CREATE MATERIALIZED VIEW afresh" + sql.substring(sql.indexOf(" AS ")))
                 .userRelations()
                 .getLast();
     List<List<String>> expected;
@@ -250,11 +260,16 @@ class ReplacementsTest {
       // The view may have got by without the failing value.
       return 0;
     }
-    assertThat(withoutScales(engine.read(name))).as(sql).isEqualTo(withoutScales(Rows.print(expected)));
+    assertThat(withoutScales(engine.read(name)))
+        .as(sql)
+        .isEqualTo(withoutScales(Rows.print(expected)));
     return expected.size();
   }
 
   private static List<String> withoutScales(List<String> rows) {
-    return rows.stream().map(row -> row.replaceAll("(\\.\\d*[1-9])0+,|\\.0+,", "$1,")).sorted().toList();
+    return rows.stream()
+        .map(row -> row.replaceAll("(\\.\\d*[1-9])0+,|\\.0+,", "$1,"))
+        .sorted()
+        .toList();
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.plan;
 
 import java.util.stream.Stream;
+
 /** Adds columns. Relations keep their ids, and so their rows and their state. */
 final class Alterations {
   private Alterations() {}

@@ -76,7 +76,10 @@ public final class CatalogChanges {
     }
     boolean anyKind = rename.kind() == ObjectKind.TABLE || rename.kind() == ObjectKind.INDEX;
     Relation relation =
-        require(catalog, rename.name(), found.filter(_ -> anyKind).map(ObjectKind::of).orElse(rename.kind()));
+        require(
+            catalog,
+            rename.name(),
+            found.filter(_ -> anyKind).map(ObjectKind::of).orElse(rename.kind()));
     if (relation.building()) {
       throw stillBuilding(relation);
     }
@@ -106,7 +109,10 @@ public final class CatalogChanges {
       }
     }
     if (!affected.stream().map(Relation::id).toList().equals(replace.replaced())
- || !affected.stream().map(Relation::name).toList().equals(replace.versions().stream().map(Relation::name).toList())) {
+        || !affected.stream()
+            .map(Relation::name)
+            .toList()
+            .equals(replace.versions().stream().map(Relation::name).toList())) {
       throw changedMeanwhile(replace.versions().getFirst());
     }
     Set<RelationId> inputs = new TreeSet<>();

@@ -1,6 +1,7 @@
 package io.tidemark.plan;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a column of a table or a source holds where no value is given. Columns that were there from
  * the start and default to NULL have none.

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+
 /**
  * The state that a view has taken over from the version before it. Until the switch that version's
  * operators keep it up to date, and afterwards the view's own do.
@@ -14,9 +15,7 @@ import java.util.stream.IntStream;
  */
 public record Inheritance(
     RelationId predecessor, List<Kept> kept, List<RelationId> spared, List<ViewError> skipped) {
-  /**
-   * One operator, with its position in the view's graph and in the predecessor's.
-   */
+  /** One operator, with its position in the view's graph and in the predecessor's. */
   public record Kept(int operator, int earlierOperator, Tables tables) {}
 
   /**
@@ -24,10 +23,11 @@ public record Inheritance(
    *
    * @param owner the version that made the tables, which may be long gone
    * @param holdsRows whether the owner's part 0 is among them, laid out as a view's own table
-   * @param partition the keys by which an aggregate's groups lie together for a ranking of them. That
-   *     ranking has them too, and then stores no losers of its own.
+   * @param partition the keys by which an aggregate's groups lie together for a ranking of them.
+   *     That ranking has them too, and then stores no losers of its own.
    */
-  public record Tables(RelationId owner, int firstPart, int partCount, boolean holdsRows, List<Integer> partition) {
+  public record Tables(
+      RelationId owner, int firstPart, int partCount, boolean holdsRows, List<Integer> partition) {
     public IntStream parts() {
       return IntStream.concat(
           IntStream.range(firstPart, firstPart + partCount),
@@ -40,8 +40,8 @@ public record Inheritance(
   }
 
   /**
-   * Returns whether a ranking may look its losers up in the aggregate below it. A new one may not in
-   * a kept aggregate, which has groups that it has yet to load.
+   * Returns whether a ranking may look its losers up in the aggregate below it. A new one may not
+   * in a kept aggregate, which has groups that it has yet to load.
    */
   public boolean mayShareGroups(int aggregate, int ranking) {
     return of(aggregate).isEmpty()

@@ -1,7 +1,5 @@
 package io.tidemark.plan;
 
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
@@ -12,6 +10,8 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An entry of the catalog. A system relation's name starts with its schema: {@code tidemark.nodes}.
@@ -84,35 +84,78 @@ public sealed interface Relation {
         List<Integer> primaryKey,
         Map<String, String> options,
         boolean paused) {
-      this(id, name, columns, primaryKey, options, paused, SourceGaps.NONE, false, List.of(), List.of());
+      this(
+          id,
+          name,
+          columns,
+          primaryKey,
+          options,
+          paused,
+          SourceGaps.NONE,
+          false,
+          List.of(),
+          List.of());
     }
 
     @Override
     public Source renumbered(UnaryOperator<RelationId> ids) {
-      return new Source(ids.apply(id), name, columns, primaryKey, options, paused, gaps, building, defaults, formerNames);
+      return new Source(
+          ids.apply(id),
+          name,
+          columns,
+          primaryKey,
+          options,
+          paused,
+          gaps,
+          building,
+          defaults,
+          formerNames);
     }
 
     @Override
     public Source withBuilding(boolean hidden) {
-      return new Source(id, name, columns, primaryKey, options, paused, gaps, hidden, defaults, formerNames);
+      return new Source(
+          id, name, columns, primaryKey, options, paused, gaps, hidden, defaults, formerNames);
     }
 
     @Override
     public Source renamed(String otherName) {
       List<String> names = Stream.concat(formerNames.stream(), Stream.of(name)).distinct().toList();
-      return new Source(id, otherName, columns, primaryKey, options, paused, gaps, building, defaults, names);
+      return new Source(
+          id, otherName, columns, primaryKey, options, paused, gaps, building, defaults, names);
     }
 
     public Source widened(List<Column> all, List<ColumnDefault> allDefaults) {
-      return new Source(id, name, all, primaryKey, options, paused, gaps, building, allDefaults, formerNames);
+      return new Source(
+          id, name, all, primaryKey, options, paused, gaps, building, allDefaults, formerNames);
     }
 
     public Source with(Map<String, String> newOptions, boolean nowPaused) {
-      return new Source(id, name, columns, primaryKey, newOptions, nowPaused, gaps, building, defaults, formerNames);
+      return new Source(
+          id,
+          name,
+          columns,
+          primaryKey,
+          newOptions,
+          nowPaused,
+          gaps,
+          building,
+          defaults,
+          formerNames);
     }
 
     public Source skipping(SourceGaps more) {
-      return new Source(id, name, columns, primaryKey, options, paused, gaps.then(more), building, defaults, formerNames);
+      return new Source(
+          id,
+          name,
+          columns,
+          primaryKey,
+          options,
+          paused,
+          gaps.then(more),
+          building,
+          defaults,
+          formerNames);
     }
 
     /** Returns whether it begins wherever its log ends when it is first looked at. */
@@ -203,10 +246,30 @@ public sealed interface Relation {
     public static final int LAYOUT_VERSION = 1;
 
     /** Makes a view that has all of its state from its inputs. */
-    public View(RelationId id, String name, List<Column> columns, Definition definition, Rel plan,
-        Map<String, String> options, List<SortKey> indexKey, boolean building,
-        Map<RelationId, List<Long>> starts, int layoutVersion) {
-      this(id, name, columns, definition, plan, options, indexKey, building, starts, layoutVersion, null, List.of());
+    public View(
+        RelationId id,
+        String name,
+        List<Column> columns,
+        Definition definition,
+        Rel plan,
+        Map<String, String> options,
+        List<SortKey> indexKey,
+        boolean building,
+        Map<RelationId, List<Long>> starts,
+        int layoutVersion) {
+      this(
+          id,
+          name,
+          columns,
+          definition,
+          plan,
+          options,
+          indexKey,
+          building,
+          starts,
+          layoutVersion,
+          null,
+          List.of());
     }
 
     /** Makes a view whose build has not started. */
@@ -280,26 +343,84 @@ public sealed interface Relation {
     @Override
     public View withBuilding(boolean hidden) {
       return new View(
-          id, name, columns, definition, plan, options, indexKey, hidden, starts, layoutVersion, inheritance, defaults);
+          id,
+          name,
+          columns,
+          definition,
+          plan,
+          options,
+          indexKey,
+          hidden,
+          starts,
+          layoutVersion,
+          inheritance,
+          defaults);
     }
 
     public View startingAt(Map<RelationId, List<Long>> offsets) {
       return new View(
-          id, name, columns, definition, plan, options, indexKey, building, offsets, layoutVersion, inheritance, defaults);
+          id,
+          name,
+          columns,
+          definition,
+          plan,
+          options,
+          indexKey,
+          building,
+          offsets,
+          layoutVersion,
+          inheritance,
+          defaults);
     }
 
     /** Returns the view as one that keeps some state, with an equal plan that fits that state. */
     public View inheriting(Rel fitted, int layout, @Nullable Inheritance state) {
-      return new View(id, name, columns, definition, fitted, options, indexKey, building, starts, layout, state, defaults);
+      return new View(
+          id,
+          name,
+          columns,
+          definition,
+          fitted,
+          options,
+          indexKey,
+          building,
+          starts,
+          layout,
+          state,
+          defaults);
     }
 
     @Override
     public View renamed(String otherName) {
-      return new View(id, otherName, columns, definition, plan, options, indexKey, building, starts, layoutVersion, inheritance, defaults);
+      return new View(
+          id,
+          otherName,
+          columns,
+          definition,
+          plan,
+          options,
+          indexKey,
+          building,
+          starts,
+          layoutVersion,
+          inheritance,
+          defaults);
     }
 
     View widened(List<Column> all, Rel scan, List<ColumnDefault> added) {
-      return new View(id, name, all, definition, scan, options, indexKey, building, starts, layoutVersion, inheritance, added);
+      return new View(
+          id,
+          name,
+          all,
+          definition,
+          scan,
+          options,
+          indexKey,
+          building,
+          starts,
+          layoutVersion,
+          inheritance,
+          added);
     }
 
     /** Returns the relations that its build has to read from their beginning. */

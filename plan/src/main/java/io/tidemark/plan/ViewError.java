@@ -18,7 +18,13 @@ import java.util.stream.Stream;
  *     but those of their own keys
  */
 public record ViewError(
-    RelationId view, SqlState state, String message, String example, long rows, int operator, boolean confined) {
+    RelationId view,
+    SqlState state,
+    String message,
+    String example,
+    long rows,
+    int operator,
+    boolean confined) {
   private static final String UNFINISHED_LOAD = "a table is only partly loaded";
   private static final String BACKLOG =
       "a burst of joined or expiring rows is still being worked off";
@@ -43,7 +49,13 @@ public record ViewError(
   /** Returns the error after a later change of it. */
   public ViewError plus(ViewError change) {
     return new ViewError(
-        view, state, message, change.rows > 0 ? change.example : example, rows + change.rows, operator, confined);
+        view,
+        state,
+        message,
+        change.rows > 0 ? change.example : example,
+        rows + change.rows,
+        operator,
+        confined);
   }
 
   /** Returns whether it counts rows, and not a state of the view. */
@@ -92,7 +104,10 @@ public record ViewError(
         1);
   }
 
-  /** Returns an epoch's errors that fail all reads, after one for each view that its catalog has suspended. */
+  /**
+   * Returns an epoch's errors that fail all reads, after one for each view that its catalog has
+   * suspended.
+   */
   public static List<ViewError> withSuspensions(List<ViewError> errors, Catalog catalog) {
     return Stream.concat(
             catalog.suspended().entrySet().stream()
@@ -150,6 +165,11 @@ public record ViewError(
     return new SqlException(
         state,
         "%s in materialized view \"%s\"%s"
-            .formatted(message, viewName, example.isEmpty() ? "" : ", for row " + EventNotes.textOf(example) + EventNotes.blame(example)));
+            .formatted(
+                message,
+                viewName,
+                example.isEmpty()
+                    ? ""
+                    : ", for row " + EventNotes.textOf(example) + EventNotes.blame(example)));
   }
 }

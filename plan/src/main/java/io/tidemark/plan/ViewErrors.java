@@ -1,12 +1,14 @@
 package io.tidemark.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
+
 /** Keeps count of the views' errors from epoch to epoch. */
 public final class ViewErrors {
   /** Messages can hold values, and each commit record lists all causes. */
@@ -15,17 +17,20 @@ public final class ViewErrors {
   private ViewErrors() {}
 
   /** Returns an epoch's errors, given those of the epoch before, its changes and its catalog. */
-  public static List<ViewError> after(List<ViewError> before, List<ViewError> changes, Catalog catalog) {
+  public static List<ViewError> after(
+      List<ViewError> before, List<ViewError> changes, Catalog catalog) {
     Map<List<Object>, ViewError> byCause = new LinkedHashMap<>();
     Map<List<Object>, List<ViewError>> confined = new HashMap<>();
     for (ViewError error :
-        Stream.concat(before.stream().flatMap(each -> inherited(each, catalog)), changes.stream()).toList()) {
+        Stream.concat(before.stream().flatMap(each -> inherited(each, catalog)), changes.stream())
+            .toList()) {
       // A count without an operator is from release 0.1.0, and any operator's rows may end it.
       List<Object> cause = causeOf(error, 0);
       cause = byCause.containsKey(cause) ? cause : causeOf(error, error.operator());
       if (error.confined() && !byCause.containsKey(cause)) {
         List<ViewError> others =
-            confined.computeIfAbsent(List.of(error.view(), error.operator()), _ -> new ArrayList<>());
+            confined.computeIfAbsent(
+                List.of(error.view(), error.operator()), _ -> new ArrayList<>());
         if (others.size() < MAX_CONFINED_CAUSES && error.rows() > 0) {
           others.add(error);
         } else if (!others.isEmpty()) {
@@ -53,7 +58,8 @@ public final class ViewErrors {
     }
     return catalog
         .views()
-        .filter(heir -> heir.inheritance() != null && heir.inheritance().predecessor().equals(error.view()))
+        .filter(heir ->
+            heir.inheritance() != null && heir.inheritance().predecessor().equals(error.view()))
         .flatMap(heir ->
             requireNonNull(heir.inheritance()).kept().stream()
                 .filter(kept -> kept.earlierOperator() + 1 == error.operator())

@@ -1,12 +1,12 @@
 package io.tidemark.protocol;
 
-import java.util.SortedMap;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 

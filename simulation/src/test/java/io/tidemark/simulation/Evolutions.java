@@ -1,16 +1,18 @@
 package io.tidemark.simulation;
 
-import java.util.random.RandomGenerator;
 import io.tidemark.plan.Catalog;
 import io.tidemark.types.Column;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-/** Adds columns, renames views and changes formulas, none of which may change what a query returns. */
+
+/**
+ * Adds columns, renames views and changes formulas, none of which may change what a query returns.
+ */
 final class Evolutions {
   private static final String PAID =
       "CREATE OR REPLACE MATERIALIZED VIEW paid AS SELECT %s FROM wires GROUP BY payer %s";
@@ -47,7 +49,8 @@ final class Evolutions {
       Column last = catalog.find(table).orElseThrow().columns().getLast();
       if (last.name().startsWith("c")) {
         rows.put(
-            "SELECT id FROM %s WHERE %s IS DISTINCT FROM 7".formatted(table, last.name()), Stream.of());
+            "SELECT id FROM %s WHERE %s IS DISTINCT FROM 7".formatted(table, last.name()),
+            Stream.of());
       }
     }
     return rows;

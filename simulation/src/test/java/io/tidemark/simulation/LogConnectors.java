@@ -1,6 +1,5 @@
 package io.tidemark.simulation;
 
-import java.util.Arrays;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
@@ -10,6 +9,7 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

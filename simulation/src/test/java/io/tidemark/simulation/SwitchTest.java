@@ -38,8 +38,8 @@ class SwitchTest {
     // Up to the kill, every trial is the same run.
     IntStream.rangeClosed(1, STEPS)
         .parallel()
-        .forEach(
-            step -> new Trial(killsLeader, false).killAfter(undisturbed.minus(STEP.multipliedBy(step))));
+        .forEach(step ->
+            new Trial(killsLeader, false).killAfter(undisturbed.minus(STEP.multipliedBy(step))));
   }
 
   @ParameterizedTest
@@ -49,7 +49,8 @@ class SwitchTest {
     IntStream.range(0, STEPS / 2)
         .parallel()
         .forEach(step ->
-            new Trial(killsLeader, true).killAfter(undisturbed.multipliedBy(step).dividedBy(STEPS / 2)));
+            new Trial(killsLeader, true)
+                .killAfter(undisturbed.multipliedBy(step).dividedBy(STEPS / 2)));
   }
 
   private static final class Trial {

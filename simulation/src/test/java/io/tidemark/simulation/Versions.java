@@ -22,7 +22,10 @@ final class Versions {
   private final Set<Long> refused = new HashSet<>();
   private long latest = 1;
 
-  /** Every other version has its columns in another order, and one more. Every third has another aggregate, and so reads its source again. */
+  /**
+   * Every other version has its columns in another order, and one more. Every third has another
+   * aggregate, and so reads its source again.
+   */
   static String definition(long version) {
     return """
     CREATE OR REPLACE MATERIALIZED VIEW flows AS SELECT %s b.account, %s%d AS worth, c.sent

@@ -1,6 +1,5 @@
 package io.tidemark.storage;
 
-import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.function.Predicate;
 
@@ -13,5 +12,4 @@ import java.util.function.Predicate;
  * @param pins so do these, which are sorted
  * @param isDropped tells the tables that no readable epoch has a use for
  */
-public record Retention(
-    Stamp committed, long floor, long[] pins, Predicate<TableId> isDropped) {}
+public record Retention(Stamp committed, long floor, long[] pins, Predicate<TableId> isDropped) {}

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.storage.Holding.Purpose;
 import io.tidemark.storage.node.Limits;
-import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.time.Duration;
 import java.util.Arrays;

@@ -97,7 +97,12 @@ class SpaceTest extends StoreStory {
   @Test
   void droppedTablesFreeMemoryAndDisk() {
     Stamp stamp = fill();
-    node.store.retain(new Retention(stamp, stamp.epoch(), new long[0], table -> table.relation().equals(PRICES.relation())));
+    node.store.retain(
+        new Retention(
+            stamp,
+            stamp.epoch(),
+            new long[0],
+            table -> table.relation().equals(PRICES.relation())));
     assertNearlyEmpty();
   }
 

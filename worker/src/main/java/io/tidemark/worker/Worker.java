@@ -1,10 +1,10 @@
 package io.tidemark.worker;
 
-import io.tidemark.dataflow.graph.ViewGraph;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.dataflow.ViewFailure;
+import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.Placement;
@@ -323,7 +323,10 @@ public final class Worker {
                     table.relation().value() >= Catalog.FIRST_USER_ID
                         && table.relation().value() < notice.nextRelation()
                         && !notice.relations().contains(table.relation())
-                        && !notice.keptParts().getOrDefault(table.relation(), List.of()).contains(ViewGraph.ownPart(table))));
+                        && !notice
+                            .keptParts()
+                            .getOrDefault(table.relation(), List.of())
+                            .contains(ViewGraph.ownPart(table))));
       }
       inGeneration(current -> current.committed(notice));
     }

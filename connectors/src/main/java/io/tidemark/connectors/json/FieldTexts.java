@@ -19,7 +19,6 @@ final class FieldTexts {
   /** The last event in which each column's exact name occurred. */
   private final long[] namedExactlyIn;
 
-
   /** The last event that had a field for each column. */
   private final long[] seenIn;
 

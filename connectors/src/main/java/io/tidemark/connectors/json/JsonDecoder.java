@@ -1,7 +1,5 @@
 package io.tidemark.connectors.json;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.tidemark.connectors.json.JsonValue.Member;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -13,7 +11,9 @@ import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -157,7 +157,9 @@ public final class JsonDecoder {
       shape.read(events, firstRow);
     }
     for (int event = 0; event < events.size; event++) {
-      if (shape != null && shape.hasRead(events, event) && (defaults.isEmpty() || hasDefaults(shape, firstRow + event))) {
+      if (shape != null
+          && shape.hasRead(events, event)
+          && (defaults.isEmpty() || hasDefaults(shape, firstRow + event))) {
         if (rows < firstRow + event) {
           moveRow(firstRow + event);
         }
@@ -183,7 +185,9 @@ public final class JsonDecoder {
     events.size = 0;
   }
 
-  /** Fills a row's defaults in, or returns false if only the event's text tells missing from null. */
+  /**
+   * Fills a row's defaults in, or returns false if only the event's text tells missing from null.
+   */
   private boolean hasDefaults(Shape shape, int row) {
     for (Map.Entry<Integer, Vector> value : defaults.entrySet()) {
       Vector column = vectors[value.getKey()];

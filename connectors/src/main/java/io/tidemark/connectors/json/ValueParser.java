@@ -1,6 +1,5 @@
 package io.tidemark.connectors.json;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tidemark.types.Decimals;
@@ -13,6 +12,7 @@ import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

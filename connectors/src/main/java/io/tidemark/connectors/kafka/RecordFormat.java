@@ -1,9 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.plan.ColumnDefault;
-import io.tidemark.plan.Expr;
-import io.tidemark.plan.Relation;
-import java.util.HashMap;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.avro.Registry;
@@ -13,11 +9,15 @@ import io.tidemark.connectors.json.ChangeEvents;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.KeyDecoder;
 import io.tidemark.connectors.json.ValueParser;
+import io.tidemark.plan.ColumnDefault;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Relation;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

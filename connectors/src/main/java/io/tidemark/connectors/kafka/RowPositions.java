@@ -1,15 +1,17 @@
 package io.tidemark.connectors.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.types.Batch;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
- * Remembers where the records of one poll lie, and which of them were rejected, so that a row can be
- * traced to its record. It passes on to the poll's sink.
+ * Remembers where the records of one poll lie, and which of them were rejected, so that a row can
+ * be traced to its record. It passes on to the poll's sink.
  */
 final class RowPositions implements SourceReader.Sink {
   private final Set<SourceReader.Position> rejected = new HashSet<>();

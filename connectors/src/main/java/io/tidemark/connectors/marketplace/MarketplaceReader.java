@@ -1,6 +1,5 @@
 package io.tidemark.connectors.marketplace;
 
-import io.tidemark.types.InvariantViolation;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
@@ -8,6 +7,7 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
+import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
 import java.util.ArrayList;

@@ -14,7 +14,6 @@ import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

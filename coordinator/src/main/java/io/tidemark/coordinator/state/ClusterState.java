@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.state;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Build;
@@ -30,6 +29,7 @@ import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -371,7 +371,8 @@ public final class ClusterState {
         before.userRelations().stream()
             .filter(relation ->
                 stopping.contains(relation.id())
-                    || (relation instanceof Relation.View view && stopping.stream().anyMatch(view::follows)))
+                    || (relation instanceof Relation.View view
+                        && stopping.stream().anyMatch(view::follows)))
             .map(Relation::id)
             .toList();
     for (Relation relation : doomed.stream().map(before::get).toList()) {
@@ -392,7 +393,8 @@ public final class ClusterState {
     for (Build build : catalog.builds()) {
       Catalog now = history.newestCatalog();
       if (build.mayBeWritten()
-          && (!Collections.disjoint(build.adds(), doomed) || Transactions.tryCommit(now, build.id()).isEmpty())) {
+          && (!Collections.disjoint(build.adds(), doomed)
+              || Transactions.tryCommit(now, build.id()).isEmpty())) {
         discard(build);
       }
     }

@@ -1,11 +1,9 @@
 package io.tidemark.coordinator.state;
 
-import io.tidemark.plan.Inheritance;
-import java.util.ArrayList;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Inheritance;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Origin;
@@ -14,6 +12,7 @@ import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +23,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,7 +154,9 @@ public final class History {
         .flatMap(state -> state.kept().stream().map(Inheritance.Kept::tables))
         .distinct()
         .forEach(tables ->
-            tables.parts().forEach(keptParts.computeIfAbsent(tables.owner(), _ -> new ArrayList<>())::add));
+            tables
+                .parts()
+                .forEach(keptParts.computeIfAbsent(tables.owner(), _ -> new ArrayList<>())::add));
     long[] kept = epochs.headMap(floor).keySet().stream().mapToLong(Long::longValue).toArray();
     return new ToWorker.Committed(
         generation,

@@ -1,8 +1,5 @@
 package io.tidemark.dataflow.aggregate;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.accumulator.Accumulator;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.pipeline.RowFailure;
@@ -12,10 +9,13 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.KeyCodec;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns groups' keys and states into an aggregate's output rows. It belongs to one thread. */
 public final class GroupDecoder {
@@ -89,7 +89,9 @@ public final class GroupDecoder {
   /** Returns a row for each state that is not NULL, valid until the next call. */
   public Batch decode(BytesVector keys, BytesVector stored) {
     BytesVector states =
-        emptyState == null || spec.keys().isEmpty() ? stored : withoutFailedGroups(stored, emptyState);
+        emptyState == null || spec.keys().isEmpty()
+            ? stored
+            : withoutFailedGroups(stored, emptyState);
     storedRows = Scratch.atLeast(storedRows, states.size);
     stateGroups = Scratch.atLeast(stateGroups, states.size);
     int count = 0;

@@ -1,20 +1,22 @@
 package io.tidemark.dataflow.bytes;
 
-import io.tidemark.types.codec.RowCodec;
-import io.tidemark.types.codec.Varints;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Vector;
+import io.tidemark.types.codec.RowCodec;
+import io.tidemark.types.codec.Varints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
- * The columns that were added to a relation that already had rows. Their values follow a row's other
- * bytes, after their number, up to the last that differs from what older rows hold. An older row's
- * bytes therefore stay its only encoding, which matters where they are its key. It belongs to one thread.
+ * The columns that were added to a relation that already had rows. Their values follow a row's
+ * other bytes, after their number, up to the last that differs from what older rows hold. An older
+ * row's bytes therefore stay its only encoding, which matters where they are its key. It belongs to
+ * one thread.
  */
 final class AddedColumns {
   private final int first;
@@ -51,7 +53,9 @@ final class AddedColumns {
   BytesVector extend(BytesVector starts, Vector[] from, int @Nullable [] rows, int count) {
     for (int column = 0; column < columns.length; column++) {
       encoded.get(column).clear();
-      codecs.get(column).encode(new Vector[] {from[first + column]}, rows, count, encoded.get(column));
+      codecs
+          .get(column)
+          .encode(new Vector[] {from[first + column]}, rows, count, encoded.get(column));
     }
     extended.clear();
     for (int row = 0; row < count; row++) {

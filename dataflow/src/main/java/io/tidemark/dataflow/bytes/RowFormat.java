@@ -36,10 +36,15 @@ public final class RowFormat {
     this(types, key, KeyCodec.of(types, key), null);
   }
 
-  /** Makes the format of a relation's rows with a key, which may have further columns after its own. */
+  /**
+   * Makes the format of a relation's rows with a key, which may have further columns after its own.
+   */
   public static RowFormat of(Relation relation, List<SqlType> types, List<Integer> key) {
     return new RowFormat(
-        types, key, KeyCodec.of(types, key), added(relation.columns().size(), relation.addedValues()));
+        types,
+        key,
+        KeyCodec.of(types, key),
+        added(relation.columns().size(), relation.addedValues()));
   }
 
   private static @Nullable AddedColumns added(int width, List<Expr.Literal> values) {
@@ -51,8 +56,11 @@ public final class RowFormat {
     return ordered(types, key, List.of());
   }
 
-  /** Does the same for rows whose last columns were added later, given what older rows hold there. */
-  public static RowFormat ordered(List<SqlType> types, List<SortKey> key, List<Expr.Literal> added) {
+  /**
+   * Does the same for rows whose last columns were added later, given what older rows hold there.
+   */
+  public static RowFormat ordered(
+      List<SqlType> types, List<SortKey> key, List<Expr.Literal> added) {
     return new RowFormat(
         types,
         key.stream().map(SortKey::column).toList(),
@@ -60,7 +68,8 @@ public final class RowFormat {
         added(types.size(), added));
   }
 
-  private RowFormat(List<SqlType> types, List<Integer> key, KeyCodec keyCodec, @Nullable AddedColumns added) {
+  private RowFormat(
+      List<SqlType> types, List<Integer> key, KeyCodec keyCodec, @Nullable AddedColumns added) {
     this.added = added;
     List<Integer> rest =
         IntStream.range(0, types.size())
@@ -77,9 +86,11 @@ public final class RowFormat {
     Arrays.setAll(
         columns,
         column ->
-            added != null && added.has(column) ? added.column(column) : rest.contains(column)
-                ? restColumns[rest.indexOf(column)]
-                : keyColumns[key.indexOf(column)]);
+            added != null && added.has(column)
+                ? added.column(column)
+                : rest.contains(column)
+                    ? restColumns[rest.indexOf(column)]
+                    : keyColumns[key.indexOf(column)]);
   }
 
   /** Returns the keys of {@code rows[0..count)}, or with null of the first rows. */

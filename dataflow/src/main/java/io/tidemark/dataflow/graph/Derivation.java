@@ -1,10 +1,12 @@
 package io.tidemark.dataflow.graph;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
-import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.types.codec.KeyCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,7 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * How one plan's rows follow from another's: by some conditions and then a projection, both over
  * the other plan's columns.
@@ -54,7 +56,8 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
       }
       return fused.steps().size() > 1
           ? Optional.empty()
-          : Optional.of(new Chain(core, terms(fused.steps().getFirst().conditions()), fused.outputs()));
+          : Optional.of(
+              new Chain(core, terms(fused.steps().getFirst().conditions()), fused.outputs()));
     }
   }
 
@@ -99,10 +102,12 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
       case Rel.Aggregate have when wanted instanceof Rel.Aggregate want ->
           Match.of(want.input(), have.input()).map(rows -> ofGroups(want, have, rows)).orElse(null);
       case Rel.TopN have when wanted instanceof Rel.TopN want ->
-          Match.of(want.input(), have.input()).map(rows -> ofRankings(want, have, rows)).orElse(null);
+          Match.of(want.input(), have.input())
+              .map(rows -> ofRankings(want, have, rows))
+              .orElse(null);
       case Rel.Union have when wanted instanceof Rel.Union want -> ofUnions(want, have);
       case Rel.Join have when wanted instanceof Rel.Join want ->
- Optional.ofNullable(ofJoins(want, have)).or(() -> ofMirrored(want, have)).orElse(null);
+          Optional.ofNullable(ofJoins(want, have)).or(() -> ofMirrored(want, have)).orElse(null);
       // A left join with one partner at most has just the left's rows.
       case Rel.Join have
           when have.kind() == Rel.JoinKind.LEFT && AggregateJoinRewrite.apply(have).isPresent() ->
@@ -151,7 +156,10 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
   private static @Nullable Derivation ofRankings(Rel.TopN want, Rel.TopN have, Match rows) {
     List<Expr> columns = Exprs.columnsOf(have.types());
     List<Expr> conditions =
-        onKeys(rows, have.partition(), all -> Exprs.substitute(all, picked(columns, have.partition())));
+        onKeys(
+            rows,
+            have.partition(),
+            all -> Exprs.substitute(all, picked(columns, have.partition())));
     List<Expr> outputs = inTermsOf(rows.wanted, rows.known);
     if (conditions == null
         || outputs == null
@@ -170,7 +178,8 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
         top.limit(),
         Set.copyOf(picked(columns, top.partition())),
         top.order().stream()
-            .map(key -> List.<Object>of(columns.get(key.column()), key.descending(), key.nullsFirst()))
+            .map(key ->
+                List.<Object>of(columns.get(key.column()), key.descending(), key.nullsFirst()))
             .toList());
   }
 
@@ -188,7 +197,8 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
       return null;
     }
     List<List<Expr>> known = columnsOf(branches, Match::known);
-    List<Integer> columns = columnsOf(branches, Match::wanted).stream().map(known::indexOf).toList();
+    List<Integer> columns =
+        columnsOf(branches, Match::wanted).stream().map(known::indexOf).toList();
     List<Expr> shared = conditions.getFirst();
     return shared == null || columns.contains(-1)
         ? null
@@ -196,9 +206,11 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
   }
 
   /** Returns each column of a union as its expressions in all branches. */
-  private static List<List<Expr>> columnsOf(List<Match> branches, Function<Match, List<Expr>> side) {
+  private static List<List<Expr>> columnsOf(
+      List<Match> branches, Function<Match, List<Expr>> side) {
     return IntStream.range(0, side.apply(branches.getFirst()).size())
-        .mapToObj(column -> branches.stream().map(branch -> side.apply(branch).get(column)).toList())
+        .mapToObj(
+            column -> branches.stream().map(branch -> side.apply(branch).get(column)).toList())
         .toList();
   }
 
@@ -207,7 +219,10 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
     Derivation right = of(want.right(), have.right()).orElse(null);
     boolean inner = want.kind() == Rel.JoinKind.INNER;
     boolean narrows =
-        inner && have.kind() == Rel.JoinKind.LEFT && !have.nullsMatch() && !have.rightKeys().isEmpty();
+        inner
+            && have.kind() == Rel.JoinKind.LEFT
+            && !have.nullsMatch()
+            && !have.rightKeys().isEmpty();
     if (left == null
         || right == null
         || (want.kind() != have.kind() && !narrows)
@@ -216,14 +231,19 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
         || (!inner && !right.onlyCopies())
         || (want.kind() == Rel.JoinKind.FULL && !left.onlyCopies())
         || !keyPairs(want, left.outputs, right.outputs)
-            .equals(keyPairs(have, Exprs.columnsOf(have.left().types()), Exprs.columnsOf(have.right().types())))) {
+            .equals(
+                keyPairs(
+                    have,
+                    Exprs.columnsOf(have.left().types()),
+                    Exprs.columnsOf(have.right().types())))) {
       return null;
     }
     List<Expr> both = Exprs.columnsOf(joined(have.left().types(), have.right().types()));
     List<Expr> rightColumns = both.subList(have.left().types().size(), both.size());
     List<Expr> pairs = joined(left.outputs, Exprs.substitute(right.outputs, rightColumns));
     List<Expr> further =
-        new ArrayList<>(Exprs.substitute(terms(Stream.ofNullable(want.condition()).toList()), pairs));
+        new ArrayList<>(
+            Exprs.substitute(terms(Stream.ofNullable(want.condition()).toList()), pairs));
     List<Expr> applied = terms(Stream.ofNullable(have.condition()).toList());
     if (!further.containsAll(applied) || (!inner && !applied.containsAll(further))) {
       return null;
@@ -245,10 +265,16 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
     }
     List<Expr> mirrored = Exprs.columnsOf(joined(want.right().types(), want.left().types()));
     int width = want.right().types().size();
-    List<Expr> columns = joined(mirrored.subList(width, mirrored.size()), mirrored.subList(0, width));
+    List<Expr> columns =
+        joined(mirrored.subList(width, mirrored.size()), mirrored.subList(0, width));
     Rel.Join mirror =
         new Rel.Join(
-            want.kind(), want.right(), want.left(), want.rightKeys(), want.leftKeys(), want.nullsMatch(),
+            want.kind(),
+            want.right(),
+            want.left(),
+            want.rightKeys(),
+            want.leftKeys(),
+            want.nullsMatch(),
             want.condition() == null ? null : want.condition().substitute(columns));
     return Optional.ofNullable(ofJoins(mirror, have))
         .map(found -> new Derivation(found.conditions, Exprs.substitute(columns, found.outputs)));
@@ -256,7 +282,8 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
 
   private static Set<List<Expr>> keyPairs(Rel.Join join, List<Expr> left, List<Expr> right) {
     return IntStream.range(0, join.leftKeys().size())
-        .mapToObj(i -> List.of(left.get(join.leftKeys().get(i)), right.get(join.rightKeys().get(i))))
+        .mapToObj(
+            i -> List.of(left.get(join.leftKeys().get(i)), right.get(join.rightKeys().get(i))))
         .collect(Collectors.toSet());
   }
 
@@ -264,7 +291,9 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
     return conditions.isEmpty() && outputs.stream().allMatch(Expr.ColumnRef.class::isInstance);
   }
 
-  /** Returns expressions over the columns that some others make, or null if those do not suffice. */
+  /**
+   * Returns expressions over the columns that some others make, or null if those do not suffice.
+   */
   private static @Nullable List<Expr> inTermsOf(List<Expr> exprs, List<Expr> columns) {
     return exprs.stream().allMatch(expr -> follows(expr, columns))
         ? Expr.map(exprs, expr -> rewritten(expr, columns))

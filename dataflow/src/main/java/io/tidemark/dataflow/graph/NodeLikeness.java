@@ -1,13 +1,15 @@
 package io.tidemark.dataflow.graph;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.dataflow.aggregate.AggregateSpec;
+import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
-import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import java.lang.reflect.RecordComponent;
@@ -15,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Tells whether a node of a view's new version would have the same state as one of the old version.
  * It goes through all components of their records, so that no new kind of node or setting can be
@@ -102,7 +104,8 @@ record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> ea
             .isPresent()
         && SkippedRows.areKept(view) == SkippedRows.areKept(oldView)
         && (fallible(graph.output()).equals(fallible(oldGraph.output())))
-        && pipelinesAlike(graph.output().then(fresh.pipeline()), oldGraph.output().then(old.pipeline()));
+        && pipelinesAlike(
+            graph.output().then(fresh.pipeline()), oldGraph.output().then(old.pipeline()));
   }
 
   /** A row that fails in any column reaches other views as an error. */

@@ -1,20 +1,21 @@
 package io.tidemark.dataflow.graph;
 
+import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.expression.Functions;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
-import io.tidemark.dataflow.pipeline.Exprs;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+
 /**
- * Rewrites a view's new plan so that it has the old one's aggregates and rankings word for word. The
- * planner orders and prunes their columns by what lies above, and pushes conditions below them, so
- * even a new select list would otherwise make other operators of them.
+ * Rewrites a view's new plan so that it has the old one's aggregates and rankings word for word.
+ * The planner orders and prunes their columns by what lies above, and pushes conditions below them,
+ * so even a new select list would otherwise make other operators of them.
  */
 final class PlanFitter {
   private final List<Rel> known = new ArrayList<>();
@@ -52,7 +53,8 @@ final class PlanFitter {
           BitSet needed = Exprs.columnsRead(found.outputs());
           needed.or(Exprs.columnsRead(found.conditions()));
           Rel kept = harmless(old, needed);
-          return found.over(keepsApart ? new Rel.Project(kept, Exprs.columnsOf(kept.types())) : kept);
+          return found.over(
+              keepsApart ? new Rel.Project(kept, Exprs.columnsOf(kept.types())) : kept);
         }
       }
     }

@@ -54,15 +54,14 @@ record RankedGroups(Node.Grouping node, Pipeline reordered) {
             .mapToObj(column -> column < keyCount ? order.indexOf(column) : column)
             .toList();
     TableId table = grouping.table();
-    return
-        new RankedGroups(
-            new Node.Grouping(
-                new Input(
-                    grouping.input().edges(),
-                    new Placement.ByColumns(leading.keys().subList(0, partition.size()))),
-                leading,
-                new TableId(table.relation(), table.part(), true),
-                grouping.firstSidePart()),
-            Pipeline.identity(leading.outputTypes()).select(columns));
+    return new RankedGroups(
+        new Node.Grouping(
+            new Input(
+                grouping.input().edges(),
+                new Placement.ByColumns(leading.keys().subList(0, partition.size()))),
+            leading,
+            new TableId(table.relation(), table.part(), true),
+            grouping.firstSidePart()),
+        Pipeline.identity(leading.outputTypes()).select(columns));
   }
 }

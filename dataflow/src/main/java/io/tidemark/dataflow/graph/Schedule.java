@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.graph;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
@@ -122,11 +121,15 @@ public final class Schedule {
 
   /** Returns the old version's task that keeps a node's state until the view is published. */
   private @Nullable Task ownerOf(Relation relation, int node) {
-    if (!(relation instanceof Relation.View view && view.building()) || view.inheritance() == null) {
+    if (!(relation instanceof Relation.View view && view.building())
+        || view.inheritance() == null) {
       return null;
     }
     List<Task> earlier = requireNonNull(tasksByView.get(view.inheritance().predecessor()));
-    return view.inheritance().of(node).map(kept -> earlier.get(kept.earlierOperator())).orElse(null);
+    return view.inheritance()
+        .of(node)
+        .map(kept -> earlier.get(kept.earlierOperator()))
+        .orElse(null);
   }
 
   /** Returns whether a task gets no rows and never runs, but passes on the changes of another. */

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.graph;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
@@ -23,7 +25,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Decides which state a view's new version takes over from the old one. A node is kept if the old
  * version has one like it, all nodes below it are kept, and those above it are either kept or can
@@ -59,11 +61,13 @@ public final class Succession {
       return ddl;
     }
     Catalog catalog = CatalogChanges.apply(before, ddl, errors);
-    if (catalog.builds().size() <= before.builds().size() || catalog.builds().getLast().discards()) {
+    if (catalog.builds().size() <= before.builds().size()
+        || catalog.builds().getLast().discards()) {
       return ddl;
     }
     Build build = catalog.builds().getLast();
-    for (Relation.View view : catalog.views().filter(each -> build.adds().contains(each.id())).toList()) {
+    for (Relation.View view :
+        catalog.views().filter(each -> build.adds().contains(each.id())).toList()) {
       RelationId oldId = build.predecessorOf(view.id()).orElse(null);
       if (oldId != null && !catalog.suspended().containsKey(oldId)) {
         Relation.View old = (Relation.View) catalog.get(oldId);
@@ -76,7 +80,8 @@ public final class Succession {
   /** Puts the build's relations back into the statement, under the ids that they had there. */
   private static Statement.Ddl withVersions(Statement.Ddl ddl, Catalog catalog, Build build) {
     if (ddl instanceof Statement.Replace replace) {
-      return replace.with(build.adds().stream().map(id -> catalog.get(id).withBuilding(false)).toList());
+      return replace.with(
+          build.adds().stream().map(id -> catalog.get(id).withBuilding(false)).toList());
     }
     Statement.Steps transaction = (Statement.Steps) ddl;
     Map<RelationId, RelationId> real = requireNonNull(build.transaction()).ids();
@@ -93,7 +98,8 @@ public final class Succession {
           if (build.adds().contains(id) && catalog.get(id) instanceof Relation.View heir) {
             Relation.View same = heir.renumbered(each -> provisional.getOrDefault(each, each));
             // Later steps may have renamed it.
-            versions.set(i,
+            versions.set(
+                i,
                 ((Relation.View) version)
                     .inheriting(same.plan(), same.layoutVersion(), same.inheritance())
                     .startingAt(same.starts()));
@@ -110,7 +116,9 @@ public final class Succession {
   private Relation.View heirOf(Relation.View view) {
     boolean skips = SkippedRows.areKept(view);
     // Release 0.1.0 did not record where rows failed, and no version records what skipping hid.
-    if (oldErrors.stream().anyMatch(error -> error.lastsForGood() || (error.operator() == 0 && !(skips && error.isOfRows())))
+    if (oldErrors.stream()
+            .anyMatch(error ->
+                error.lastsForGood() || (error.operator() == 0 && !(skips && error.isOfRows())))
         || (SkippedRows.areKept(old) && !skips)) {
       return view;
     }
@@ -122,12 +130,16 @@ public final class Succession {
     Relation.View best = view;
     long leastReplays = Long.MAX_VALUE;
     for (Rel plan : plans.stream().distinct().toList()) {
-      for (int layout : IntStream.of(view.layoutVersion(), old.layoutVersion()).distinct().toArray()) {
+      for (int layout :
+          IntStream.of(view.layoutVersion(), old.layoutVersion()).distinct().toArray()) {
         Relation.View candidate = view.inheriting(plan, layout, null);
         try {
           SortedMap<Integer, Integer> kept = keep(candidate, !plan.equals(view.plan()));
           Relation.View heir = kept.isEmpty() ? view : heir(candidate, kept);
-          long replays = edgesOfNewNodes(compile(heir).nodes(), kept).filter(edge -> edge.origin() instanceof Edge.Events).count();
+          long replays =
+              edgesOfNewNodes(compile(heir).nodes(), kept)
+                  .filter(edge -> edge.origin() instanceof Edge.Events)
+                  .count();
           if (replays < leastReplays) {
             best = heir;
             leastReplays = replays;
@@ -179,10 +191,14 @@ public final class Succession {
     }
   }
 
-  /** Returns false if rows have failed at an old node that would not fail, or not so, in the view. */
+  /**
+   * Returns false if rows have failed at an old node that would not fail, or not so, in the view.
+   */
   private boolean isSound(Relation.View view, int node, boolean fitted) {
     List<ViewError> failures =
-        oldErrors.stream().filter(error -> error.isOfRows() && error.operator() == node + 1).toList();
+        oldErrors.stream()
+            .filter(error -> error.isOfRows() && error.operator() == node + 1)
+            .toList();
     if (fitted) {
       return failures.isEmpty();
     }
@@ -197,7 +213,8 @@ public final class Succession {
   }
 
   private static boolean feedsNewNode(int node, List<Node> nodes, Map<Integer, Integer> kept) {
-    return edgesOfNewNodes(nodes, kept).anyMatch(edge -> edge.origin().equals(new Edge.Upstream(node)));
+    return edgesOfNewNodes(nodes, kept)
+        .anyMatch(edge -> edge.origin().equals(new Edge.Upstream(node)));
   }
 
   private static Stream<Edge> edgesOfNewNodes(List<Node> nodes, Map<Integer, Integer> kept) {
@@ -215,7 +232,8 @@ public final class Succession {
             .collect(Collectors.toSet());
     List<RelationId> spared =
         view.reads().stream()
-            .filter(id -> !read.contains(new Edge.Events(id)) && !read.contains(new Edge.Stored(id)))
+            .filter(
+                id -> !read.contains(new Edge.Events(id)) && !read.contains(new Edge.Stored(id)))
             .toList();
     List<ViewError> skipped =
         oldErrors.stream()
@@ -230,10 +248,15 @@ public final class Succession {
   }
 
   private Relation.View keeping(
-      Relation.View view, Map<Integer, Integer> kept, List<RelationId> spared, List<ViewError> skipped) {
+      Relation.View view,
+      Map<Integer, Integer> kept,
+      List<RelationId> spared,
+      List<ViewError> skipped) {
     List<Inheritance.Kept> nodes = new ArrayList<>();
-    kept.forEach((node, oldNode) -> nodes.add(new Inheritance.Kept(node, oldNode, oldCompiler.tablesOf(oldNode))));
-    return view.inheriting(view.plan(), view.layoutVersion(), new Inheritance(old.id(), nodes, spared, skipped));
+    kept.forEach((node, oldNode) ->
+        nodes.add(new Inheritance.Kept(node, oldNode, oldCompiler.tablesOf(oldNode))));
+    return view.inheriting(
+        view.plan(), view.layoutVersion(), new Inheritance(old.id(), nodes, spared, skipped));
   }
 
   private ViewCompiler compile(Relation.View view) {

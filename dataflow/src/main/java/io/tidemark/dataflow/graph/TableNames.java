@@ -1,15 +1,16 @@
 package io.tidemark.dataflow.graph;
 
-import java.util.List;
 import io.tidemark.plan.Inheritance;
 import io.tidemark.plan.Relation;
 import io.tidemark.storage.TableId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+
 /**
- * Names the tables of one view's nodes. A node's parts follow those of the node before it, unless it
- * has kept the tables of an earlier version.
+ * Names the tables of one view's nodes. A node's parts follow those of the node before it, unless
+ * it has kept the tables of an earlier version.
  */
 final class TableNames {
   private final Relation.View view;
@@ -60,7 +61,11 @@ final class TableNames {
     return kept(node)
         .orElseGet(() ->
             new Inheritance.Tables(
-                view.id(), firstParts.getOrDefault(node, 0), partCounts.getOrDefault(node, 0), isLast, partitions.getOrDefault(node, List.of())));
+                view.id(),
+                firstParts.getOrDefault(node, 0),
+                partCounts.getOrDefault(node, 0),
+                isLast,
+                partitions.getOrDefault(node, List.of())));
   }
 
   private Optional<Inheritance.Tables> kept(int node) {

@@ -1,9 +1,7 @@
 package io.tidemark.dataflow.graph;
 
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
-import io.tidemark.plan.Inheritance;
+
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.join.BoundFilter;
 import io.tidemark.dataflow.pipeline.Exprs;
@@ -14,6 +12,7 @@ import io.tidemark.dataflow.topn.ListedTopN;
 import io.tidemark.dataflow.topn.Shortlists;
 import io.tidemark.dataflow.topn.TopNOperator;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.Inheritance;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
@@ -24,8 +23,10 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -178,9 +179,7 @@ final class ViewCompiler {
     }
     nodes.add(
         new Node.Appending(
-            input,
-            tables.rowsOf(nodes.size(), !input.key().isEmpty()),
-            newTable(false)));
+            input, tables.rowsOf(nodes.size(), !input.key().isEmpty()), newTable(false)));
     return new ViewGraph(
         view, List.copyOf(nodes), Pipeline.identity(input.types()), input.traits());
   }
@@ -225,7 +224,8 @@ final class ViewCompiler {
     Edge edge = scanned(scan.relation());
     int width = scan.types().size();
     if (width > edge.pipeline().types().size()) {
-      throw SqlException.unsupported("a new view or index over a relation that gains columns in the same transaction");
+      throw SqlException.unsupported(
+          "a new view or index over a relation that gains columns in the same transaction");
     }
     return edge.with(rows -> rows.select(IntStream.range(0, width).boxed().toList()));
   }
@@ -522,7 +522,10 @@ final class ViewCompiler {
     }
     return RankedGroups.of(grouping, edge.pipeline(), topN)
         .map(groups -> {
-          tables.share(index, nodes.size(), topN.partition().stream().map(edge.pipeline()::originOf).toList());
+          tables.share(
+              index,
+              nodes.size(),
+              topN.partition().stream().map(edge.pipeline()::originOf).toList());
           nodes.set(index, groups.node());
           return new Edge(
               edge.origin(), traitsOf(groups.node()), groups.reordered().then(edge.pipeline()));
@@ -547,7 +550,8 @@ final class ViewCompiler {
   /** A view that skips loses a group for good when its result fails. */
   private boolean climbs(Rel.TopN topN, List<Edge> rows) {
     return rows.size() == 1
-        && !(Node.Ranking.letsLosersReturn(topN) && (view.layoutVersion() > 0 || view.inheritance() != null))
+        && !(Node.Ranking.letsLosersReturn(topN)
+            && (view.layoutVersion() > 0 || view.inheritance() != null))
         && !SkippedRows.areKept(view)
         && rows.getFirst().origin() instanceof Edge.Upstream(int node)
         && nodes.get(node) instanceof Node.Grouping grouping

@@ -1,9 +1,8 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.graph.Schedule;
-import java.util.function.Function;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.graph.Route;
+import io.tidemark.dataflow.graph.Schedule;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.Exprs;
@@ -16,6 +15,7 @@ import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -35,7 +35,9 @@ final class Audience {
     }
   }
 
-  /** A task of a view's next version that shows the same table in its own way, to its own routes. */
+  /**
+   * A task of a view's next version that shows the same table in its own way, to its own routes.
+   */
   record Follower(Schedule.Task task, StoredRows rows, Audience audience) {}
 
   Audience(Wiring wiring) {

@@ -1,10 +1,7 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.regex.Pattern;
 import io.tidemark.dataflow.graph.Schedule;
 import io.tidemark.plan.EventNotes;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.ViewError;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
@@ -19,10 +16,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the rows whose errors cannot be kept under a key of their view, or sets them aside if the
@@ -33,7 +33,8 @@ final class ErrorLog {
 
   private static final Pattern QUOTED = Pattern.compile("(?s)\".*\"");
 
-  private record Cause(RelationId view, SqlState state, String message, int operator, boolean confined) {}
+  private record Cause(
+      RelationId view, SqlState state, String message, int operator, boolean confined) {}
 
   private final Map<Cause, ViewError> errors;
 

@@ -1,9 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.types.BytesVector;
-import java.util.function.IntFunction;
-import java.util.HashMap;
-import java.util.Map;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.exchange.BlockReader;
@@ -21,13 +17,17 @@ import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Vector;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -176,7 +176,9 @@ public final class Lane implements Dataflow {
     if (task.view().equals(SystemRelations.REJECTED_EVENTS.id())) {
       sweeping |=
           rejectionSweep.trim(
-              (Node.Appending) task.node(), state, () -> hearersOfDeletions(task, shard, state, epoch, false));
+              (Node.Appending) task.node(),
+              state,
+              () -> hearersOfDeletions(task, shard, state, epoch, false));
     }
     if (task.isStored() && index.backfilling(epoch).get(task.number())) {
       loaderOf(task, shard, state, epoch).advance(() -> NodeRunners.rowsOf(task));

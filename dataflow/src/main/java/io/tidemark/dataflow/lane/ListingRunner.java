@@ -1,11 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.tidemark.plan.Rel;
-import io.tidemark.types.BytesVector;
-import io.tidemark.types.SqlType;
-import io.tidemark.types.codec.KeyCodec;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.graph.Schedule;
@@ -16,9 +10,15 @@ import io.tidemark.dataflow.topn.Losers;
 import io.tidemark.dataflow.topn.PartitionRows;
 import io.tidemark.dataflow.topn.Reserve;
 import io.tidemark.dataflow.topn.SingleLeader;
+import io.tidemark.plan.Rel;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.codec.KeyCodec;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.plan.Relation;
-import io.tidemark.dataflow.topn.ListReader;
-import io.tidemark.plan.SkippedRows;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.graph.Edge;
@@ -29,11 +26,14 @@ import io.tidemark.dataflow.topn.AppendedTopN;
 import io.tidemark.dataflow.topn.CandidateFilter;
 import io.tidemark.dataflow.topn.CandidateFunnel;
 import io.tidemark.dataflow.topn.CandidateMerge;
+import io.tidemark.dataflow.topn.ListReader;
 import io.tidemark.dataflow.topn.LongLists;
 import io.tidemark.dataflow.topn.PartitionRows;
 import io.tidemark.dataflow.topn.SharedThreshold;
 import io.tidemark.dataflow.topn.Shortlists;
 import io.tidemark.dataflow.topn.TopNOperator;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
@@ -57,16 +57,24 @@ record NodeRunners(
     return switch (task.node()) {
       case Node.Grouping node -> new GroupingRunner(node, rowsOf(task).reader());
       case Node.Upserting node ->
-          new UpsertRunner(node, task.graph().relation(), rowsOf(task).reader(), row -> {
- errors.countRejection(task.view());
- rejections.accept(row);
-});
+          new UpsertRunner(
+              node,
+              task.graph().relation(),
+              rowsOf(task).reader(),
+              row -> {
+                errors.countRejection(task.view());
+                rejections.accept(row);
+              });
       case Node.Expiring node -> new ExpiringRunner(node, fanOut, errors);
       case Node.Repeating node ->
           new OperatorRunner(
               node, (inputs, _, output) -> output.accept(inputs.getFirst().repeated(node.times())));
       case Node.Appending node -> new AppendingRunner(node);
-      case Node.Storing node -> new StoringRunner(node, task.graph().relation().addedValues(), SkippedRows.viewOf(task.view()).isPresent());
+      case Node.Storing node ->
+          new StoringRunner(
+              node,
+              task.graph().relation().addedValues(),
+              SkippedRows.viewOf(task.view()).isPresent());
       case Node.Joining node -> join(task.view(), node);
       case Node.Sifting node when node.input().placement() instanceof Placement.Funnelled ->
           new OperatorRunner(node, new CandidateFunnel(node.topN(), node.table()));
@@ -94,7 +102,11 @@ record NodeRunners(
       List<SqlType> types = node.spec().outputTypes();
       return new StoredRows(
           node.table(),
-          new GroupReader(node.spec(), Pipeline.identity(types), Exprs.allColumns(types.size()), SkippedRows.areKept(task.graph().relation())));
+          new GroupReader(
+              node.spec(),
+              Pipeline.identity(types),
+              Exprs.allColumns(types.size()),
+              SkippedRows.areKept(task.graph().relation())));
     }
     if (!task.isStored() && task.node() instanceof Node.Listing node) {
       return new StoredRows(node.table(), new ListReader(node.topN(), node.table())::read);

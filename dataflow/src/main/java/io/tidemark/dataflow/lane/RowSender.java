@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.List;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Destination;
 import io.tidemark.dataflow.graph.Input;
@@ -17,6 +16,7 @@ import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +40,13 @@ final class RowSender extends Sender {
         route.direct() && route.task().node() instanceof Node.Sifting sifting
             ? new CandidateScreen(sifting.topN(), sifting.table())
             : null;
-    codec = new CountedRows(route.input().types(), route.input().key(),
- route.task().node() instanceof Node.Storing ? route.task().graph().relation().addedValues() : List.of());
+    codec =
+        new CountedRows(
+            route.input().types(),
+            route.input().key(),
+            route.task().node() instanceof Node.Storing
+                ? route.task().graph().relation().addedValues()
+                : List.of());
     this.destination = destination;
     input = route.input();
     contenders =

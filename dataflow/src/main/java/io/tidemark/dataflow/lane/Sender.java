@@ -70,7 +70,10 @@ abstract sealed class Sender permits RowSender, GroupSender {
         new RowPicker(pipeline.inputTypes(), pipeline.columnsRead())
             .pick(rows, new int[] {failure.row()}, 1);
     return new RowReader.FailedRow(
-        errors.blamingEvent(failure.error(), failure.row()), ErrorLog.shortened(describe(rows, failure.row())), one.columns(), 1);
+        errors.blamingEvent(failure.error(), failure.row()),
+        ErrorLog.shortened(describe(rows, failure.row())),
+        one.columns(),
+        1);
   }
 
   private String describe(Batch rows, int row) {

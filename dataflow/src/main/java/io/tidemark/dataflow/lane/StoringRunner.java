@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.plan.Expr;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Node;
 import io.tidemark.dataflow.layout.CountedReader;
 import io.tidemark.dataflow.layout.CountedRows;
 import io.tidemark.dataflow.layout.RowReader;
+import io.tidemark.plan.Expr;
 import io.tidemark.storage.TableId;
 import java.util.List;
 

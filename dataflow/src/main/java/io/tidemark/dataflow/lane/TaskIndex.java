@@ -56,7 +56,8 @@ public final class TaskIndex {
     for (Schedule.Task task : schedule.tasks().reversed()) {
       inStage[task.stage()].set(task.number());
       restless[task.stage()].set(
-          task.number(), schedule.follows(task) || task.node().runsWithoutInput(Dataflow.SINGLETON_SHARD + 1));
+          task.number(),
+          schedule.follows(task) || task.node().runsWithoutInput(Dataflow.SINGLETON_SHARD + 1));
       while (end > task.firstChannel()) {
         taskByChannel[--end] = task.number();
       }

@@ -188,7 +188,8 @@ final class Wiring {
   }
 
   private NodeRunner newRunner(Schedule.Task task) {
-    return new NodeRunners(schedule, errors.at(task), this::reject, limits.fanOut(), shardCount).of(task);
+    return new NodeRunners(schedule, errors.at(task), this::reject, limits.fanOut(), shardCount)
+        .of(task);
   }
 
   private Sender newSender(int number) {

@@ -38,7 +38,8 @@ record CountedLayout(Relation relation, TableId table, Placement placement, List
 
   @Override
   public RowReader newReader(BitSet wanted) {
-    return RowReader.of(relation, new CountedReader(relation.types(), keyOrder, relation.addedValues()));
+    return RowReader.of(
+        relation, new CountedReader(relation.types(), keyOrder, relation.addedValues()));
   }
 
   @Override

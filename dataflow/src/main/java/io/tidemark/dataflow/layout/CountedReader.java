@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.layout;
 
-import io.tidemark.plan.Expr;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.pipeline.RowPicker;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.SortKey;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;

@@ -1,10 +1,10 @@
 package io.tidemark.dataflow.layout;
 
-import io.tidemark.plan.Expr;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.SortKey;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
@@ -120,7 +120,8 @@ public final class CountedRows {
     for (int row = 0; row < summedRows.size; row++) {
       long before = Counts.read(stored, row);
       long change = Counts.read(summedCounts, row);
-      Counts.append(counts, Counts.sum(before, lenient ? Math.max(change, -before) : change, table));
+      Counts.append(
+          counts, Counts.sum(before, lenient ? Math.max(change, -before) : change, table));
     }
     state.put(table, summedRows, counts);
   }

@@ -30,7 +30,9 @@ public final class GroupReader implements RowReader.OfSingleRows {
     this(spec, output, wanted, false);
   }
 
-  /** Makes a reader that perhaps goes without the failed rows that an earlier version has stored. */
+  /**
+   * Makes a reader that perhaps goes without the failed rows that an earlier version has stored.
+   */
   public GroupReader(AggregateSpec spec, Pipeline output, BitSet wanted, boolean skips) {
     keyTypes = spec.keyTypes();
     this.output = output;

@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.layout;
 
-import io.tidemark.plan.Upserts;
-import io.tidemark.types.SqlType;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Upserts;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlType;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -29,7 +29,10 @@ record KeyedLayout(Relation relation, TableId table, List<Integer> keyColumns, i
       @Override
       public Batch read(BytesVector keys, BytesVector values) {
         entries = IntStream.range(0, values.size).filter(row -> !values.isNull(row)).toArray();
-        return new Batch(Arrays.copyOf(format.decode(keys, values, entries, entries.length), relation.columns().size()), entries.length);
+        return new Batch(
+            Arrays.copyOf(
+                format.decode(keys, values, entries, entries.length), relation.columns().size()),
+            entries.length);
       }
 
       @Override

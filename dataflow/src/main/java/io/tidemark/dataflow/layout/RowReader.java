@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.layout;
 
-import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.EventNotes;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SkippedRows;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
@@ -63,7 +63,12 @@ public interface RowReader {
               : view.name();
       return new SqlException(
           error.state(),
-          "%s in materialized view \"%s\", row %s%s".formatted(EventNotes.textOf(error.getMessage()), name, key, EventNotes.blame(error.getMessage())));
+          "%s in materialized view \"%s\", row %s%s"
+              .formatted(
+                  EventNotes.textOf(error.getMessage()),
+                  name,
+                  key,
+                  EventNotes.blame(error.getMessage())));
     }
   }
 }

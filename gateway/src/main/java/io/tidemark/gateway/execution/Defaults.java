@@ -12,6 +12,7 @@ import io.tidemark.types.text.TextFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+
 /** Computes columns' defaults where no query does. */
 final class Defaults {
   private Defaults() {}
@@ -38,7 +39,13 @@ final class Defaults {
                 literal(table.types().get(each.column()), valueOf(each.value(), timeMicros))));
     return new Statement.AddColumns(
         new Relation.Table(
-            table.id(), table.name(), table.columns(), table.primaryKey(), table.notNull(), false, defaults),
+            table.id(),
+            table.name(),
+            table.columns(),
+            table.primaryKey(),
+            table.notNull(),
+            false,
+            defaults),
         earlierWidth);
   }
 

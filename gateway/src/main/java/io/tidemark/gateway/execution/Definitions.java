@@ -33,7 +33,8 @@ final class Definitions {
       case Statement.Drop drop -> "DROP " + drop.kind().keywords();
       case Statement.PauseSource _, Statement.ReconnectSource _ -> "ALTER SOURCE";
       case Statement.Rename rename -> "ALTER " + rename.kind().keywords();
-      case Statement.AddColumns change -> "ALTER " + Statement.ObjectKind.of(change.widened()).keywords();
+      case Statement.AddColumns change ->
+          "ALTER " + Statement.ObjectKind.of(change.widened()).keywords();
       case Statement.Steps _ -> "COMMIT";
       case Statement.ChangeRights rights -> rights.grants() ? "GRANT" : "REVOKE";
       case Statement.ChangeUser user -> user.verb() + " ROLE";

@@ -67,12 +67,12 @@ final class Writes {
     Transaction writes = session.transaction().writes();
     return new CopyingIn(
         new CopyReader(
-            options,
-            table,
-            copy.columns(),
-            session.variables().current().zone(),
-            rows -> writes.insert(table, rows))
-.withDefaults(Defaults.of(table, planning.snapshot().timeMicros())),
+                options,
+                table,
+                copy.columns(),
+                session.variables().current().zone(),
+                rows -> writes.insert(table, rows))
+            .withDefaults(Defaults.of(table, planning.snapshot().timeMicros())),
         writes::room);
   }
 

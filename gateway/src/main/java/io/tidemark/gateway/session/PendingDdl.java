@@ -1,10 +1,9 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.plan.Rels;
-import java.util.stream.Stream;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
 import io.tidemark.query.planning.Lineage;
@@ -12,6 +11,7 @@ import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * The CREATE, ALTER and DROP statements of a transaction, and the catalog as they would leave it.
@@ -72,14 +72,18 @@ public final class PendingDdl {
   private boolean needsNewColumns(Statement statement) {
     List<RelationId> used =
         switch (statement) {
-          case Statement.Insert insert -> Stream.concat(Stream.of(insert.table()), Rels.scanned(insert.rows()).stream()).toList();
+          case Statement.Insert insert ->
+              Stream.concat(Stream.of(insert.table()), Rels.scanned(insert.rows()).stream())
+                  .toList();
           case Statement.Update update -> List.of(update.table());
           case Statement.Delete delete -> List.of(delete.table());
           case Statement.Truncate truncate -> truncate.tables();
           case Statement.CopyIn copy -> List.of(copy.table());
           case Statement.Create(Relation.View view, _, _) -> List.copyOf(view.reads());
           case Statement.Replace replace ->
-              replace.versions().stream().flatMap(version -> version.dependencies().stream()).toList();
+              replace.versions().stream()
+                  .flatMap(version -> version.dependencies().stream())
+                  .toList();
           default -> List.of();
         };
     return steps.stream()

@@ -64,7 +64,9 @@ final class Merge {
    */
   void apply(Proposals proposals, boolean oneStatement) {
     OnConflict action = proposals.action();
-    if (action.updates() ? action.newRow().size() != table.columns().size() : action.proposedTypes().size() < table.columns().size()) {
+    if (action.updates()
+        ? action.newRow().size() != table.columns().size()
+        : action.proposedTypes().size() < table.columns().size()) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE, "a table was altered while it was being written");
     }

@@ -1,6 +1,5 @@
 package io.tidemark.query.write;
 
-import java.util.ArrayList;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
@@ -17,6 +16,7 @@ import io.tidemark.query.planning.Candidates;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.InvariantViolation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -40,7 +40,9 @@ final class RowEdit {
     this.condition = expressions.getFirst();
     this.test = new RowTest(execution, condition);
     this.newRow =
-        write instanceof Statement.Update update ? new Formula(execution, wholeRow(update, table)) : null;
+        write instanceof Statement.Update update
+            ? new Formula(execution, wholeRow(update, table))
+            : null;
     this.matches = new RowBuffer(Shape.whole(table.types()));
   }
 

@@ -1,12 +1,12 @@
 package io.tidemark.query.write;
 
 import io.tidemark.expression.Evaluator;
-import io.tidemark.types.Vector;
 import io.tidemark.plan.Relation;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowCodec;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +26,7 @@ final class RowLog {
 
   RowLog(Relation.Table table, WriteBudget budget) {
     this(table.types(), budget);
-    table.addedValues().forEach(value -> added.add(Evaluator.valueOf(value)));
+    added.addAll(addedValues(table));
   }
 
   RowLog(List<SqlType> types, WriteBudget budget) {
@@ -55,6 +55,11 @@ final class RowLog {
       bytes += batch.length;
     }
     return pieces;
+  }
+
+  /** Returns what rows that were encoded before a table gained columns hold in those. */
+  static List<Vector> addedValues(Relation.Table table) {
+    return table.addedValues().stream().map(Evaluator::valueOf).toList();
   }
 
   /** Adds rows that have no weights. */
@@ -108,7 +113,9 @@ final class RowLog {
 
   /** Returns a supplier of each batch. */
   List<Supplier<Batch>> deferred() {
-    return batches.stream().<Supplier<Batch>>map(each -> () -> codec.decodeBatch(each, added)).toList();
+    return batches.stream()
+        .<Supplier<Batch>>map(each -> () -> codec.decodeBatch(each, added))
+        .toList();
   }
 
   void writeTo(WireWriter out) {

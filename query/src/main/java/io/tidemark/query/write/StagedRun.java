@@ -95,7 +95,7 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
       fail(TableChange.dropped());
       return true;
     }
-    Batch rows = RowCodec.of(table.types()).decodeBatch(in.readBytes());
+    Batch rows = RowCodec.of(table.types()).decodeBatch(in.readBytes(), RowLog.addedValues(table));
     ShardWrites.apply(table, writer -> writer.accept(backward ? opposite(rows) : rows), target);
     return admission.spend(rows.size(), step.length);
   }

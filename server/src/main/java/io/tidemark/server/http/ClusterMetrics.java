@@ -1,6 +1,5 @@
 package io.tidemark.server.http;
 
-import io.tidemark.plan.SystemRelations;
 import static io.tidemark.plan.SystemRelations.BUILDS;
 import static io.tidemark.plan.SystemRelations.DECISIONS;
 import static io.tidemark.plan.SystemRelations.NODES;
@@ -19,6 +18,7 @@ import io.prometheus.metrics.model.snapshots.Unit;
 import io.tidemark.client.Cluster;
 import io.tidemark.client.Snapshot;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SystemRelations;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
@@ -57,9 +57,24 @@ final class ClusterMetrics {
               "source"),
           new Sum(
               "source_lag_events", "Events that wait in a source.", SOURCES, "lag_events", "name"),
-          new Sum("rejected_events", "Events that a source has rejected.", SystemRelations.FAILURES, "rejected_events", "name"),
-          new Sum("failing_rows", "Rows that fail reads of a view.", SystemRelations.FAILURES, "failing_rows", "name"),
-          new Sum("skipped_rows", "Rows that a view goes without.", SystemRelations.FAILURES, "skipped_rows", "name"),
+          new Sum(
+              "rejected_events",
+              "Events that a source has rejected.",
+              SystemRelations.FAILURES,
+              "rejected_events",
+              "name"),
+          new Sum(
+              "failing_rows",
+              "Rows that fail reads of a view.",
+              SystemRelations.FAILURES,
+              "failing_rows",
+              "name"),
+          new Sum(
+              "skipped_rows",
+              "Rows that a view goes without.",
+              SystemRelations.FAILURES,
+              "skipped_rows",
+              "name"),
           new Sum("source_state", "1 for each source's state.", SOURCES, null, "name", "state"),
           new Sum("node_state", "1 for each node's state.", NODES, null, "name", "state"),
           new Sum("shards_led", "Shards that a node leads.", NODES, "shards_led", "name"),

@@ -110,7 +110,9 @@ public final class Binding {
 
   private Relation find(QualifiedNameContext written) {
     String name = Names.relation(written);
-    return inputs.meaningOf(name).flatMap(catalog::find)
+    return inputs
+        .meaningOf(name)
+        .flatMap(catalog::find)
         .or(() -> catalog.find(name))
         .or(() -> catalogTerms.relation(name))
         .orElseThrow(() ->

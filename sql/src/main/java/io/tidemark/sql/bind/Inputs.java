@@ -61,7 +61,8 @@ public final class Inputs {
     Definition.Input input =
         Optional.ofNullable(earlier)
             .flatMap(definition -> definition.input(relation.id()))
-            .orElseGet(() -> new Definition.Input(relation.id(), relation.name(), relation.columns()));
+            .orElseGet(
+                () -> new Definition.Input(relation.id(), relation.name(), relation.columns()));
     List<Column> seen = input.columns();
     if (viewDepth == 0) {
       named.put(relation.id(), input);

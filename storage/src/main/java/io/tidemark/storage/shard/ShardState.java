@@ -1,15 +1,14 @@
 package io.tidemark.storage.shard;
 
-import io.tidemark.storage.TableId;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableDirectory;
+import io.tidemark.storage.TableId;
 import io.tidemark.storage.memory.Budget;
 import io.tidemark.storage.segment.Stack;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.InvariantViolation;
-import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.List;
 import java.util.function.BooleanSupplier;

@@ -1,10 +1,5 @@
 package io.tidemark.systemtests.operations;
 
-import java.util.Set;
-import java.util.TreeMap;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.common.TopicPartition;
 import static io.tidemark.systemtests.operations.Sql.await;
 import static io.tidemark.systemtests.operations.Sql.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -29,9 +24,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -176,14 +176,28 @@ class StoredStateTest {
     wider
         .keySet()
         .retainAll(
-            Set.of("stream_sums", "stream_extremes", "stream_large_sets", "stream_windows", "joined_groups",
-                "united", "stream_join", "stream_top", "stream_latest", "climbing", "timed_stream"));
+            Set.of(
+                "stream_sums",
+                "stream_extremes",
+                "stream_large_sets",
+                "stream_windows",
+                "joined_groups",
+                "united",
+                "stream_join",
+                "stream_top",
+                "stream_latest",
+                "climbing",
+                "timed_stream"));
     wider.replaceAll((_, query) -> "SELECT q.*, 1 AS extra FROM (%s) AS q".formatted(query));
-    run(sql, "ALTER SOURCE events ADD COLUMN channel text; ALTER SOURCE items ADD note text; ALTER TABLE unkeyed ADD seen int DEFAULT 1");
+    run(
+        sql,
+        "ALTER SOURCE events ADD COLUMN channel text; ALTER SOURCE items ADD note text; ALTER TABLE unkeyed ADD seen int DEFAULT 1");
     run(sql, "UPDATE unkeyed SET seen = 2 WHERE k = 1");
-    assertThat(Rows.of(sql, "SELECT DISTINCT k = 1, seen FROM unkeyed")).containsExactlyInAnyOrder("f|1", "t|2");
+    assertThat(Rows.of(sql, "SELECT DISTINCT k = 1, seen FROM unkeyed"))
+        .containsExactlyInAnyOrder("f|1", "t|2");
     List<String> script = new ArrayList<>();
-    wider.forEach((name, query) -> script.add("CREATE OR REPLACE MATERIALIZED VIEW %s AS %s".formatted(name, query)));
+    wider.forEach((name, query) ->
+        script.add("CREATE OR REPLACE MATERIALIZED VIEW %s AS %s".formatted(name, query)));
     run(sql, String.join(";", script));
     send(sql, kafka, ALL_EVENTS + 1, ALL_EVENTS + 50);
     awaitEvents(sql, ALL_EVENTS + 50);
@@ -195,7 +209,8 @@ class StoredStateTest {
   }
 
   /** Compares each view with its query, over events that are computed anew. */
-  private static void checkViews(Connection sql, Map<String, String> views, int events) throws Exception {
+  private static void checkViews(Connection sql, Map<String, String> views, int events)
+      throws Exception {
     run(sql, "BEGIN");
     for (var view : views.entrySet()) {
       String query =

@@ -1,45 +1,38 @@
 package io.tidemark.systemtests.workloads;
 
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterAll;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.common.serialization.StringSerializer;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.Admin;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import java.util.List;
-import java.time.Instant;
-import java.sql.Statement;
-import java.sql.SQLException;
-import java.sql.Connection;
-import java.nio.file.Path;
-import io.tidemark.testkit.LocalCluster;
-import io.tidemark.testkit.KafkaBroker;
-import io.tidemark.testkit.Commands;
-import io.tidemark.systemtests.recovery.Rows;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.tidemark.systemtests.recovery.Rows;
+import io.tidemark.testkit.KafkaBroker;
+import io.tidemark.testkit.LocalCluster;
 import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+
 /** Changes pipelines whose history Kafka no longer has, while events keep coming. */
 @Timeout(300)
 class EvolutionTest {
@@ -74,7 +67,8 @@ class EvolutionTest {
     kafka = KafkaBroker.start(dir.resolve("kafka"));
     producer =
         new KafkaProducer<>(
-            Map.of("bootstrap.servers", kafka.address(), "max.in.flight.requests.per.connection", 1),
+            Map.of(
+                "bootstrap.servers", kafka.address(), "max.in.flight.requests.per.connection", 1),
             new StringSerializer(),
             new StringSerializer());
     cluster = LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL);
@@ -128,7 +122,9 @@ class EvolutionTest {
     await("orders", last);
     assertThat(audit()).isEqualTo(List.of(3, 3, 0, 0));
     assertThat(rows("SELECT sum(cart_adds) FROM fraud_score")).containsExactly("" + 4 * BUYERS);
-    assertThat(rows("SELECT DISTINCT first_offset FROM tidemark.view_offsets WHERE view = 'fraud_score'"))
+    assertThat(
+            rows(
+                "SELECT DISTINCT first_offset FROM tidemark.view_offsets WHERE view = 'fraud_score'"))
         .containsExactly("0");
     try (Connection old = cluster.connect(1)) {
       old.createStatement().execute("SET read_epoch = " + pin);
@@ -137,14 +133,20 @@ class EvolutionTest {
     run("SELECT release_epoch(%s)".formatted(pin));
 
     forget("orders", last);
-    run("CREATE MATERIALIZED VIEW channels WITH (history = 'available') AS SELECT channel, count(*) FROM orders GROUP BY 1");
+    run(
+        "CREATE MATERIALIZED VIEW channels WITH (history = 'available') AS SELECT channel, count(*) FROM orders GROUP BY 1");
     order(1, "");
     order(1, ", \"channel\": null");
     await("orders", order(1, ", \"channel\": \"app\""));
     assertThat(rows("SELECT coalesce(channel, 'none'), count FROM channels"))
         .containsExactlyInAnyOrder("app|1", "none|1", "web|1");
     // A version that needs a count which nobody has kept is refused.
-    assertThat(failure(FRAUD_SCORE.formatted("1").replace("FROM orders", "FROM orders WHERE channel = 'app'")).getSQLState())
+    assertThat(
+            failure(
+                    FRAUD_SCORE
+                        .formatted("1")
+                        .replace("FROM orders", "FROM orders WHERE channel = 'app'"))
+                .getSQLState())
         .isEqualTo("55000");
     assertThat(audit()).isEqualTo(List.of(3, 3, 0, 0));
   }
@@ -161,7 +163,8 @@ class EvolutionTest {
     }
     meanwhile.run();
     do {
-      assertThat(audit()).isIn(List.of(factor - 1, factor - 1, 0, 0), List.of(factor, factor, 0, 0));
+      assertThat(audit())
+          .isIn(List.of(factor - 1, factor - 1, 0, 0), List.of(factor, factor, 0, 0));
     } while (!replace.isDone());
     replace.get();
     assertThat(audit()).isEqualTo(List.of(factor, factor, 0, 0));
@@ -192,10 +195,14 @@ class EvolutionTest {
     run("ALTER SOURCE shares RESUME");
     forget("shares", bad);
     String event = "source shares, partition 0, offset " + bad;
-    assertThat(rows("SELECT rejected_events FROM tidemark.failures WHERE name = 'shares'")).containsExactly("1");
-    assertThat(rows("SELECT length(payload) FROM tidemark.rejected_events WHERE source = 'shares'")).containsExactly("8195");
+    assertThat(rows("SELECT rejected_events FROM tidemark.failures WHERE name = 'shares'"))
+        .containsExactly("1");
+    assertThat(rows("SELECT length(payload) FROM tidemark.rejected_events WHERE source = 'shares'"))
+        .containsExactly("8195");
     for (String name : queries.keySet()) {
-      String counts = "SELECT concat(failing_rows, '/', skipped_rows) FROM tidemark.failures WHERE name = '%s'".formatted(name);
+      String counts =
+          "SELECT concat(failing_rows, '/', skipped_rows) FROM tidemark.failures WHERE name = '%s'"
+              .formatted(name);
       assertThat(failure("TABLE " + name).getMessage()).contains("division by zero", name, event);
       assertThat(rows(counts)).containsExactly("1/");
       run(view.formatted(name, "WITH (on_error = 'skip')", queries.get(name)));
@@ -205,13 +212,16 @@ class EvolutionTest {
     assertThat(rows("TABLE summed UNION ALL TABLE keyed UNION ALL TABLE listed"))
         .containsExactlyInAnyOrder("1|25", "25|1", "1|25");
     assertThat(rows("SELECT input_row FROM tidemark.skipped_rows WHERE view = 'summed' ORDER BY 1"))
-        .containsExactly("(1, 0) in " + event, "(2, 0) in source shares, partition 0, offset " + (bad + 1));
+        .containsExactly(
+            "(1, 0) in " + event, "(2, 0) in source shares, partition 0, offset " + (bad + 1));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"PRIMARY KEY", ""})
   void aTableGainsColumnsAndKeepsItsRowsViewsAndIndexes(String key) throws Exception {
-    run("DROP TABLE IF EXISTS items CASCADE; CREATE TABLE items (id int %s, price int DEFAULT 9)".formatted(key));
+    run(
+        "DROP TABLE IF EXISTS items CASCADE; CREATE TABLE items (id int %s, price int DEFAULT 9)"
+            .formatted(key));
     run("INSERT INTO items VALUES (1, 10), (2, 20), (3, 30)");
     run("CREATE INDEX by_price ON items (price); CREATE MATERIALIZED VIEW copied AS TABLE items");
     try (Connection client = cluster.connect(1);
@@ -220,17 +230,23 @@ class EvolutionTest {
       for (int i = 0; i < 6; i++) {
         assertThat(all.executeQuery().getMetaData().getColumnCount()).isEqualTo(2);
       }
-      slow.createStatement().execute("BEGIN; INSERT INTO items VALUES (4); UPDATE items SET price = 31 WHERE id = 3");
-      run("ALTER TABLE items ADD COLUMN tag text NOT NULL DEFAULT 'a' || 'b', ADD note text, ADD IF NOT EXISTS id int");
+      slow.createStatement()
+          .execute("BEGIN; INSERT INTO items VALUES (4); UPDATE items SET price = 31 WHERE id = 3");
+      run(
+          "ALTER TABLE items ADD COLUMN tag text NOT NULL DEFAULT 'a' || 'b', ADD note text, ADD IF NOT EXISTS id int");
       slow.createStatement().execute("COMMIT");
       assertThat(all.executeQuery().getMetaData().getColumnCount()).isEqualTo(4);
     }
-    run("ALTER TABLE items ADD seen timestamptz DEFAULT now(); UPDATE items SET note = 'n' WHERE id = 2");
-    run("DELETE FROM items WHERE id = 1; INSERT INTO items (id, tag) VALUES (5, 'c'), (6, DEFAULT)");
+    run(
+        "ALTER TABLE items ADD seen timestamptz DEFAULT now(); UPDATE items SET note = 'n' WHERE id = 2");
+    run(
+        "DELETE FROM items WHERE id = 1; INSERT INTO items (id, tag) VALUES (5, 'c'), (6, DEFAULT)");
     String shown = "SELECT concat_ws(' ', id, price, tag, note, (seen <= now())::int) FROM items";
-    assertThat(rows(shown)).containsExactlyInAnyOrder("2 20 ab n 1", "3 31 ab 1", "4 9 ab 1", "5 9 c 1", "6 9 ab 1");
+    assertThat(rows(shown))
+        .containsExactlyInAnyOrder("2 20 ab n 1", "3 31 ab 1", "4 9 ab 1", "5 9 c 1", "6 9 ab 1");
     assertThat(rows(shown + " WHERE price = 20")).containsExactly("2 20 ab n 1");
-    assertThat(String.join("", rows("EXPLAIN SELECT * FROM items WHERE price = 20"))).contains("by_price");
+    assertThat(String.join("", rows("EXPLAIN SELECT * FROM items WHERE price = 20")))
+        .contains("by_price");
     assertThat(rows("TABLE copied")).containsExactlyInAnyOrder("2|20", "3|31", "4|9", "5|9", "6|9");
     assertThat(failure("UPDATE items SET tag = NULL").getSQLState()).isEqualTo("23502");
     assertThat(failure("ALTER TABLE items ADD tag text").getSQLState()).isEqualTo("42701");
@@ -243,10 +259,12 @@ class EvolutionTest {
     send("prices", "x", "{\"amount\": 1}");
     send("prices", "bad", "{\"amount\": \"none\"}");
     long last = send("prices", "y", "{\"amount\": 2}");
-    run("CREATE TABLE rates (rate int); INSERT INTO rates VALUES (10); CREATE INDEX cheap ON prices (amount)");
+    run(
+        "CREATE TABLE rates (rate int); INSERT INTO rates VALUES (10); CREATE INDEX cheap ON prices (amount)");
     run("CREATE MATERIALIZED VIEW base AS SELECT sum(amount) AS total FROM prices");
     run("CREATE VIEW plain AS SELECT base.total * rates.rate AS total FROM base, rates");
-    run("CREATE MATERIALIZED VIEW top AS SELECT plain.total FROM plain; CREATE INDEX ON top (total)");
+    run(
+        "CREATE MATERIALIZED VIEW top AS SELECT plain.total FROM plain; CREATE INDEX ON top (total)");
     forget("prices", last);
     run("ALTER SOURCE prices ADD COLUMN currency text DEFAULT 'EUR'");
     run(
@@ -261,7 +279,9 @@ class EvolutionTest {
     assertThat(rows("SELECT * FROM quotes WHERE amount = 3")).containsExactly("y|3|USD");
     assertThat(rows("TABLE middle UNION ALL TABLE base")).containsExactly("40", "40");
     for (int factor = 2; factor <= 3; factor++) {
-      run("CREATE OR REPLACE MATERIALIZED VIEW root AS SELECT %d * sum(amount) AS total FROM quotes".formatted(factor));
+      run(
+          "CREATE OR REPLACE MATERIALIZED VIEW root AS SELECT %d * sum(amount) AS total FROM quotes"
+              .formatted(factor));
     }
     assertThat(rows("TABLE middle UNION ALL TABLE base")).containsExactly("120", "120");
     assertThat(failure("TABLE plain").getSQLState()).isEqualTo("42P01");
@@ -269,7 +289,8 @@ class EvolutionTest {
     assertThat(failure("ALTER VIEW root RENAME TO other").getSQLState()).isEqualTo("42809");
     source("passing", "n int", "");
     run("DROP SOURCE passing; ALTER TABLE IF EXISTS absent RENAME TO other");
-    assertThat(rows("SELECT count(*) FROM tidemark.rejected_events WHERE source = 'prices'")).containsExactly("1");
+    assertThat(rows("SELECT count(*) FROM tidemark.rejected_events WHERE source = 'prices'"))
+        .containsExactly("1");
   }
 
   @Test
@@ -319,7 +340,8 @@ class EvolutionTest {
     await(topic, last);
     try (Admin admin = kafka.admin()) {
       admin
-          .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(last + 1)))
+          .deleteRecords(
+              Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(last + 1)))
           .all()
           .get();
     }

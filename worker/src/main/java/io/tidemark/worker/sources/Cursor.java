@@ -77,7 +77,8 @@ final class Cursor implements AutoCloseable {
 
   /** Goes on from the same positions with other columns, or options such as a new password. */
   synchronized void connectAs(Relation.Source current) {
-    if (!current.options().equals(source.options()) || !current.columns().equals(source.columns())) {
+    if (!current.options().equals(source.options())
+        || !current.columns().equals(source.columns())) {
       close();
       source = current;
     }

@@ -1,6 +1,5 @@
 package io.tidemark.worker.sources;
 
-import java.util.function.IntFunction;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.Rejections;
@@ -9,6 +8,7 @@ import io.tidemark.plan.SystemRelations;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import java.nio.charset.StandardCharsets;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
 /**
@@ -45,7 +45,8 @@ record Ingestion(
   }
 
   private String nameOf(SourceReader.Position event) {
-    return "source %s, partition %d, offset %d".formatted(source.name(), event.partition(), event.offset());
+    return "source %s, partition %d, offset %d"
+        .formatted(source.name(), event.partition(), event.offset());
   }
 
   @Override

@@ -40,7 +40,6 @@ import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -238,7 +237,7 @@ final class FromBinder {
 
   private Bound cross(Bound left, Bound right) {
     Node product = join("inner", left, right, List.of());
-Nodes.checkSize(product);
+    Nodes.checkSize(product);
     return new Bound(product, left.names().plus(right.names()));
   }
 

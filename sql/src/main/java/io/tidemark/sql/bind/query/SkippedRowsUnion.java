@@ -1,16 +1,17 @@
 package io.tidemark.sql.bind.query;
 
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.bind.Binding;
-import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.EventNotes;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.ViewError;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.logical.Node;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+
 /** Binds {@code tidemark.skipped_rows}, which is the union of each skipping view's own table. */
 final class SkippedRowsUnion {
   private SkippedRowsUnion() {}
@@ -38,12 +39,16 @@ final class SkippedRowsUnion {
 
   private static List<Expr> row(ViewError error) {
     String others = error.rows() > 1 ? " (and in %d earlier rows)".formatted(error.rows() - 1) : "";
-    return List.of(text(error.state().code()), text(error.message() + others), text(error.example()));
+    return List.of(
+        text(error.state().code()), text(error.message() + others), text(error.example()));
   }
 
   private static Node.Branch branch(Relation view, Node rows, List<ColumnRef> stored) {
     Expr row =
-        new Expr.Call("replace", List.of(stored.getLast(), text(EventNotes.MARK), text(" in ")), SqlType.TEXT);
+        new Expr.Call(
+            "replace",
+            List.of(stored.getLast(), text(EventNotes.MARK), text(" in ")),
+            SqlType.TEXT);
     return new Node.Branch(rows, List.of(text(view.name()), stored.get(0), stored.get(1), row));
   }
 

@@ -1,13 +1,13 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.sql.bind.Binding;
-import io.tidemark.sql.bind.Errors;
-import io.tidemark.sql.grammar.SqlParser.AddColumnContext;
-import io.tidemark.sql.grammar.SqlParser.AddColumnsContext;
 import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.grammar.SqlParser.AddColumnContext;
+import io.tidemark.sql.grammar.SqlParser.AddColumnsContext;
 import io.tidemark.sql.grammar.SqlParser.ColumnDefinitionContext;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /** Binds ADD COLUMN. */
 final class AlterBinder {
   private AlterBinder() {}
@@ -33,7 +34,10 @@ final class AlterBinder {
     if (relation instanceof Relation.Virtual) {
       throw Errors.of(SqlState.INSUFFICIENT_PRIVILEGE, "\"%s\" is a system table", name);
     }
-    Set<String> names = relation.columns().stream().map(Column::name).collect(Collectors.toCollection(HashSet::new));
+    Set<String> names =
+        relation.columns().stream()
+            .map(Column::name)
+            .collect(Collectors.toCollection(HashSet::new));
     List<ColumnDefinitionContext> added = new ArrayList<>();
     for (AddColumnContext each : alter.addColumn()) {
       String column = each.columnDefinition().name().getText();
@@ -41,13 +45,17 @@ final class AlterBinder {
         added.add(each.columnDefinition());
       } else if (each.ifNotExists() == null) {
         throw Errors.of(
-            SqlState.DUPLICATE_COLUMN, "column \"%s\" of relation \"%s\" already exists", column, name);
+            SqlState.DUPLICATE_COLUMN,
+            "column \"%s\" of relation \"%s\" already exists",
+            column,
+            name);
       }
     }
     return added.isEmpty()
         ? nothing
         : new Statement.AddColumns(
-            widened(relation, new TableElements(relation, added, binding)), relation.columns().size());
+            widened(relation, new TableElements(relation, added, binding)),
+            relation.columns().size());
   }
 
   private static Relation widened(Relation relation, TableElements elements) {
@@ -66,13 +74,23 @@ final class AlterBinder {
         throw SqlException.unsupported("adding a NOT NULL column without a DEFAULT");
       }
       // The gateway computes any other value, at the statement's time.
-      defaults.add(new ColumnDefault(column, value, value instanceof Expr.Literal literal ? new Expr.Literal(literal.text(), none.type()) : none));
+      defaults.add(
+          new ColumnDefault(
+              column,
+              value,
+              value instanceof Expr.Literal literal
+                  ? new Expr.Literal(literal.text(), none.type())
+                  : none));
     }
     if (relation instanceof Relation.Table table) {
       return new Relation.Table(
-          table.id(), table.name(), columns, table.primaryKey(),
+          table.id(),
+          table.name(),
+          columns,
+          table.primaryKey(),
           Stream.concat(table.notNull().stream(), elements.notNull().stream()).toList(),
-          false, List.copyOf(defaults));
+          false,
+          List.copyOf(defaults));
     }
     elements.checkForSource();
     return ((Relation.Source) relation).widened(columns, List.copyOf(defaults));

@@ -1,8 +1,5 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.sql.grammar.SqlParser.AddColumnsContext;
-import io.tidemark.sql.grammar.SqlParser.RenameContext;
-import org.antlr.v4.runtime.Token;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -10,6 +7,7 @@ import io.tidemark.plan.ViewOptions;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.grammar.SqlParser.AddColumnsContext;
 import io.tidemark.sql.grammar.SqlParser.AlterSourceContext;
 import io.tidemark.sql.grammar.SqlParser.ChangeRightsContext;
 import io.tidemark.sql.grammar.SqlParser.CreateIndexContext;
@@ -23,6 +21,7 @@ import io.tidemark.sql.grammar.SqlParser.DropContext;
 import io.tidemark.sql.grammar.SqlParser.DropUserContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
 import io.tidemark.sql.grammar.SqlParser.ReconnectSourceContext;
+import io.tidemark.sql.grammar.SqlParser.RenameContext;
 import io.tidemark.sql.grammar.SqlParser.ResumeViewContext;
 import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import io.tidemark.types.RelationId;
@@ -34,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
 /** Binds CREATE, DROP and ALTER. Whether a name is free or exists is for a coordinator to say. */
@@ -74,7 +74,10 @@ final class DefinitionBinder {
       case DropContext drop -> drop(drop);
       case RenameContext rename ->
           new Statement.Rename(
-              kindOf(rename.kind), userName(rename.qualifiedName()), rename.exists != null, rename.name().getText());
+              kindOf(rename.kind),
+              userName(rename.qualifiedName()),
+              rename.exists != null,
+              rename.name().getText());
       case AddColumnsContext alter -> AlterBinder.bind(alter, kindOf(alter.kind), binding);
       case AlterSourceContext alter ->
           new Statement.PauseSource(
@@ -100,12 +103,13 @@ final class DefinitionBinder {
       options.putIfAbsent("key_version", "2");
     }
     return new Relation.Source(
-        UNASSIGNED,
-        userName(create.qualifiedName()),
-        elements.columns(),
-        elements.primaryKey(),
-        options,
-        false).widened(elements.columns(), elements.defaults());
+            UNASSIGNED,
+            userName(create.qualifiedName()),
+            elements.columns(),
+            elements.primaryKey(),
+            options,
+            false)
+        .widened(elements.columns(), elements.defaults());
   }
 
   private static boolean skipsGaps(@Nullable WithOptionsContext with) {
@@ -145,7 +149,9 @@ final class DefinitionBinder {
         userName(create.qualifiedName()),
         elements.columns(),
         elements.primaryKey(),
-        elements.notNull(), false, elements.defaults());
+        elements.notNull(),
+        false,
+        elements.defaults());
   }
 
   static void refuseOptions(@Nullable WithOptionsContext with, String kind) {
@@ -157,12 +163,12 @@ final class DefinitionBinder {
 
   private static Statement.ObjectKind kindOf(Token keyword) {
     return switch (keyword.getText()) {
-          case "source" -> Statement.ObjectKind.SOURCE;
-          case "table" -> Statement.ObjectKind.TABLE;
-          case "view" -> Statement.ObjectKind.VIEW;
-          case "index" -> Statement.ObjectKind.INDEX;
-          default -> Statement.ObjectKind.MATERIALIZED_VIEW;
-        };
+      case "source" -> Statement.ObjectKind.SOURCE;
+      case "table" -> Statement.ObjectKind.TABLE;
+      case "view" -> Statement.ObjectKind.VIEW;
+      case "index" -> Statement.ObjectKind.INDEX;
+      default -> Statement.ObjectKind.MATERIALIZED_VIEW;
+    };
   }
 
   private static Statement drop(DropContext drop) {

@@ -1,8 +1,5 @@
 package io.tidemark.sql.bind.statement;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Definition;
 import io.tidemark.plan.Relation;
@@ -12,6 +9,7 @@ import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
+import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import io.tidemark.sql.syntax.ScriptParser;
@@ -19,7 +17,9 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.antlr.v4.runtime.tree.Trees;

@@ -1,26 +1,25 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.sql.bind.Namespace;
-import io.tidemark.sql.bind.Scope;
-import io.tidemark.sql.bind.scalar.Clause;
-import io.tidemark.sql.bind.Binding;
-import io.tidemark.sql.logical.Exprs;
 import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.bind.Namespace;
+import io.tidemark.sql.bind.Scope;
+import io.tidemark.sql.bind.TypeBinder;
 import io.tidemark.sql.bind.query.QueryBinder;
+import io.tidemark.sql.bind.scalar.Clause;
+import io.tidemark.sql.grammar.SqlParser.ColumnConstraintContext;
+import io.tidemark.sql.grammar.SqlParser.ColumnDefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.ExpressionContext;
+import io.tidemark.sql.grammar.SqlParser.TableElementContext;
+import io.tidemark.sql.grammar.SqlParser.TableElementsContext;
+import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.SessionFunctions;
 import io.tidemark.sql.optimize.ConstantFolding;
 import io.tidemark.sql.subquery.Subqueries;
-import java.util.stream.Stream;
-import io.tidemark.sql.bind.Errors;
-import io.tidemark.sql.bind.Names;
-import io.tidemark.sql.bind.TypeBinder;
-import io.tidemark.sql.grammar.SqlParser.ColumnConstraintContext;
-import io.tidemark.sql.grammar.SqlParser.ColumnDefinitionContext;
-import io.tidemark.sql.grammar.SqlParser.TableElementContext;
-import io.tidemark.sql.grammar.SqlParser.TableElementsContext;
 import io.tidemark.sql.syntax.Limits;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The columns and constraints of a CREATE TABLE, CREATE SOURCE or ADD COLUMN. */
 final class TableElements {
@@ -108,7 +108,8 @@ final class TableElements {
     if (values.size() > 1) {
       throw Errors.syntax("multiple default values specified for column \"" + name + "\"");
     }
-    values.forEach(value -> defaults.add(new ColumnDefault(columns.size() - 1, defaultOf(value), null)));
+    values.forEach(
+        value -> defaults.add(new ColumnDefault(columns.size() - 1, defaultOf(value), null)));
   }
 
   private Expr defaultOf(ExpressionContext written) {
@@ -119,8 +120,13 @@ final class TableElements {
     if (Subqueries.occurIn(value)) {
       throw SqlException.unsupported("a subquery in DEFAULT");
     }
-    if (Exprs.anyMatch(value, part -> part instanceof Expr.Parameter
-        || (part instanceof Expr.Call call && !call.function().equals("now") && !SessionFunctions.isImmutable(call.function())))) {
+    if (Exprs.anyMatch(
+        value,
+        part ->
+            part instanceof Expr.Parameter
+                || (part instanceof Expr.Call call
+                    && !call.function().equals("now")
+                    && !SessionFunctions.isImmutable(call.function())))) {
       throw SqlException.unsupported("a DEFAULT that depends on anything but now()");
     }
     return ConstantFolding.fold(binding.typing().assign(value, columns.getLast()));
@@ -133,7 +139,8 @@ final class TableElements {
     }
     for (ColumnDefault each : defaults) {
       if (primaryKey.contains(each.column()) || !(each.value() instanceof Expr.Literal)) {
-        throw SqlException.unsupported("a DEFAULT in a source that is no constant, or is for its key,");
+        throw SqlException.unsupported(
+            "a DEFAULT in a source that is no constant, or is for its key,");
       }
     }
   }

@@ -1,7 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.ColumnDefault;
-import java.util.stream.IntStream;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.OnConflict;
 import io.tidemark.plan.Relation;
@@ -41,6 +40,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds INSERT, UPDATE, DELETE and TRUNCATE. */
@@ -126,7 +126,8 @@ final class WriteBinder {
       throw Errors.syntax("INSERT has more target columns than expressions");
     }
     List<Expr> row = new ArrayList<>();
-    IntStream.range(0, table.columns().size()).forEach(column -> row.add(ColumnDefault.of(table, column)));
+    IntStream.range(0, table.columns().size())
+        .forEach(column -> row.add(ColumnDefault.of(table, column)));
     for (int i = 0; i < values.size(); i++) {
       int position = positions.get(i);
       row.set(position, assigned(values.get(i), table, position));
@@ -166,8 +167,7 @@ final class WriteBinder {
           throw Errors.syntax("multiple assignments to same column \"" + names.get(i) + "\"");
         }
         Expr value = expressions.bind(cells.get(i)).orElse(DEFAULT);
-        row.set(
-            position, overOneRow(assigned(value, table, position)));
+        row.set(position, overOneRow(assigned(value, table, position)));
       }
     }
     return List.copyOf(row);
