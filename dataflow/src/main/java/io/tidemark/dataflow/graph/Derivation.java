@@ -243,8 +243,9 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
     List<Expr> pairs = joined(left.outputs, Exprs.substitute(right.outputs, rightColumns));
     List<Expr> further =
         new ArrayList<>(
-            Exprs.substitute(terms(Stream.ofNullable(want.condition()).toList()), pairs));
-    List<Expr> applied = terms(Stream.ofNullable(have.condition()).toList());
+            Exprs.substitute(
+                terms(Optional.ofNullable(want.condition()).stream().toList()), pairs));
+    List<Expr> applied = terms(Optional.ofNullable(have.condition()).stream().toList());
     if (!further.containsAll(applied) || (!inner && !applied.containsAll(further))) {
       return null;
     }

@@ -103,7 +103,7 @@ record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> ea
             .filter(last -> last.earlierOperator() == oldGraph.nodes().size() - 1)
             .isPresent()
         && SkippedRows.areKept(view) == SkippedRows.areKept(oldView)
-        && (fallible(graph.output()).equals(fallible(oldGraph.output())))
+        && fallible(graph.output()).equals(fallible(oldGraph.output()))
         && pipelinesAlike(
             graph.output().then(fresh.pipeline()), oldGraph.output().then(old.pipeline()));
   }

@@ -9,8 +9,8 @@ import io.tidemark.plan.Rels;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Rewrites a view's new plan so that it has the old one's aggregates and rankings word for word.
@@ -97,7 +97,7 @@ final class PlanFitter {
         int width = join.left().types().size();
         join.leftKeys().forEach(read::set);
         join.rightKeys().forEach(key -> read.set(width + key));
-        read.or(Exprs.columnsRead(Stream.ofNullable(join.condition()).toList()));
+        read.or(Exprs.columnsRead(Optional.ofNullable(join.condition()).stream().toList()));
         return Rels.withInputs(
             join,
             List.of(

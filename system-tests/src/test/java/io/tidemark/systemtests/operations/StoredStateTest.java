@@ -184,7 +184,6 @@ class StoredStateTest {
                 "joined_groups",
                 "united",
                 "stream_join",
-                "stream_top",
                 "stream_latest",
                 "climbing",
                 "timed_stream"));
