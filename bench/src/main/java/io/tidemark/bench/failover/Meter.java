@@ -3,6 +3,7 @@ package io.tidemark.bench.failover;
 import io.tidemark.bench.watch.Sighting;
 import io.tidemark.bench.wire.Gateway;
 import io.tidemark.connectors.marketplace.Schedule;
+import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -11,8 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** Sums up what clients saw, a second at a time. Safe from any thread. */
 public final class Meter {
   private static final int SQLSTATE_LENGTH = 5;
+  private static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
 
   private SortedMap<String, Long> failures = new TreeMap<>();
+  private SortedMap<String, Long> slow = new TreeMap<>();
   private long waitNanos;
   private int sightingsRead;
 
@@ -22,6 +25,9 @@ public final class Meter {
   public synchronized void add(Gateway gateway, long latencyNanos, @Nullable String error) {
     if (error == null) {
       waitNanos = Math.max(waitNanos, latencyNanos);
+      if (latencyNanos > SLOW_NANOS) {
+        slow.merge(gateway.host() + ":" + gateway.port(), 1L, Long::sum);
+      }
     } else {
       String state = error.substring(0, Math.min(error.length(), SQLSTATE_LENGTH));
       failures.merge(gateway.host() + ":" + gateway.port() + " " + state, 1L, Long::sum);
@@ -45,10 +51,12 @@ public final class Meter {
             Math.max(stallMillis, stallAt(nowMillis)),
             Math.max(lagMillis, lagAt(nowMillis, schedule)),
             Math.ceilDiv(waitNanos, 1_000_000),
-            failures);
+            failures,
+            slow);
     sightingsRead = sightings.size();
     waitNanos = 0;
     failures = new TreeMap<>();
+    slow = new TreeMap<>();
     return second;
   }
 

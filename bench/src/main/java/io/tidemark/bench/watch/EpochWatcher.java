@@ -8,19 +8,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Reads the source offsets often enough to see every epoch, and checks that they only rise. */
+/**
+ * Reads the source offsets often enough to see every epoch, and checks that they only rise. While
+ * the first gateway gives no answers it also asks others, so one gateway's silence does not pass
+ * for a stall of the cluster.
+ */
 public final class EpochWatcher implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofMillis(10);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final long HEDGE_NANOS = Duration.ofMillis(50).toNanos();
+  private static final int MOST_GATEWAYS = 3;
 
   private final List<Sighting> sightings = new ArrayList<>();
   private final List<String> violations = new ArrayList<>();
   private final int partitions;
-  private final Poller poller;
+  private final List<Poller> pollers = new ArrayList<>();
+  private volatile long firstAnsweredNanos = System.nanoTime();
 
   public EpochWatcher(List<Gateway> gateways, int partitions) {
     this.partitions = partitions;
-    poller = new Poller(gateways, PERIOD, PATIENCE, this::look);
+    for (Gateway gateway : gateways.subList(0, Math.min(MOST_GATEWAYS, gateways.size()))) {
+      Poller.Task task = pollers.isEmpty() ? this::lookFirst : this::lookIfFirstIsSilent;
+      pollers.add(new Poller(List.of(gateway), PERIOD, PATIENCE, task));
+    }
   }
 
   /** Returns one sighting for each epoch seen so far, in order. */
@@ -38,7 +48,7 @@ public final class EpochWatcher implements AutoCloseable {
   }
 
   public List<String> failures() {
-    return poller.failures();
+    return pollers.stream().flatMap(poller -> poller.failures().stream()).toList();
   }
 
   /** Returns whether the tables came to hold the target before they stood still for that long. */
@@ -60,7 +70,18 @@ public final class EpochWatcher implements AutoCloseable {
 
   @Override
   public void close() {
-    poller.close();
+    pollers.forEach(Poller::close);
+  }
+
+  private void lookFirst(Connection connection) throws SQLException {
+    look(connection);
+    firstAnsweredNanos = System.nanoTime();
+  }
+
+  private void lookIfFirstIsSilent(Connection connection) throws SQLException {
+    if (System.nanoTime() - firstAnsweredNanos > HEDGE_NANOS) {
+      look(connection);
+    }
   }
 
   private void look(Connection connection) throws SQLException {
@@ -69,16 +90,27 @@ public final class EpochWatcher implements AutoCloseable {
   }
 
   private synchronized void note(Offsets offsets, long askedNanos) {
-    Sighting last = latest().orElse(null);
+    // Another gateway may have shown later epochs while this answer was on its way.
+    int position = sightings.size() - 1;
+    while (position >= 0
+        && sightings.get(position).epoch() > offsets.epoch()
+        && sightings.get(position).seenNanos() - askedNanos > 0
+        && sightings.get(position).offsets().includes(offsets)) {
+      position--;
+    }
+    Sighting last = position < 0 ? null : sightings.get(position);
     if (last == null || (offsets.epoch() > last.epoch() && offsets.includes(last.offsets()))) {
-      sightings.add(
-          new Sighting(offsets, System.currentTimeMillis(), System.nanoTime(), askedNanos));
+      if (position == sightings.size() - 1) {
+        sightings.add(
+            new Sighting(offsets, System.currentTimeMillis(), System.nanoTime(), askedNanos));
+      }
     } else if (offsets.epoch() == last.epoch()
         && offsets.includes(last.offsets())
         && last.offsets().includes(offsets)) {
+      long lastAskedNanos = Math.max(askedNanos, last.lastAskedNanos());
       sightings.set(
-          sightings.size() - 1,
-          new Sighting(last.offsets(), last.seenMillis(), last.seenNanos(), askedNanos));
+          position,
+          new Sighting(last.offsets(), last.seenMillis(), last.seenNanos(), lastAskedNanos));
     } else {
       violations.add(
           "epoch %d with %d events followed epoch %d with %d"
