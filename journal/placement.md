@@ -41,7 +41,7 @@ nothing to undo. In 6 restarts of a local node by SIGTERM, new events reached th
 
 ## Doubling and halving
 
-[The method and current figures](../docs/membership.md#figures) are in the manual. The worst lag of each
+[The method and current figures](cluster-0.1.0.md#growing-and-shrinking) are in the manual. The worst lag of each
 earlier run, in milliseconds:
 
 | Build | Workers | Doubling | Halving | Removed |

@@ -1,7 +1,7 @@
 # Recovery times
 
 The simulation shows that recovery is right, not that it is fast. `bench failover` measures it at the
-standard load on separate machines. The current figures and the method are in docs/recovery.md.
+standard load on separate machines. This page is about [release 0.1.0](cluster-0.1.0.md#failures), and [another](losing-a-machine.md) about later runs.
 
 ## What to measure
 

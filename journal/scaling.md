@@ -1,6 +1,6 @@
 # From 4 workers to 1,000
 
-[The manual](../docs/scaling.md) has the current figures, the machines and the network's limits. Every figure here is from one run.
+[The figures of release 0.1.0](cluster-0.1.0.md) have the results, the machines and the network's limits. Every figure here is from one run.
 
 ## Problem
 Two costs grow too fast: a barrier between each pair of workers in each stage, and a leader that hears from every worker twenty times a second.
