@@ -47,8 +47,11 @@ final class PinWait {
     if (target.pins().length == 0 || tables.isSpilled() || budget.needsEviction()) {
       return target;
     }
-    if (chain.unarchivedPins().stream().anyMatch(target::keeps)) {
+    if (chain.pins().stream().anyMatch(pin -> pin.archive == null && target.keeps(pin))) {
       return catchingUp(target);
+    }
+    if (target.pins()[target.pins().length - 1] < chain.horizon().number()) {
+      return target;
     }
     List<Epoch> waiting = waitingPins();
     if (waiting.isEmpty()) {
