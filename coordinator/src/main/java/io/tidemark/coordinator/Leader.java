@@ -37,6 +37,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import io.tidemark.types.RelationId;
+import io.tidemark.protocol.SourceProgress;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,6 +146,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     grownNanos = startedNanos;
     reviewedNanos = startedNanos;
     readers = new Readers(clock);
+    inheritCosts(state.history());
     stalls = new Stalls(clock);
     proposed = origin.map(Origin::epoch).orElse(state.history().latest()).stamp();
     gateways.inherit(state.history());
@@ -262,9 +266,6 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       throw new InvariantViolation(
           "placement %d is another leader's".formatted(state.placement().version()));
     }
-    if (newGeneration && state.placement().memberNodes().stream().allMatch(workers::isCold)) {
-      pacing.startCold();
-    }
     phase =
         newGeneration
             ? new Running(
@@ -298,6 +299,16 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   @Override
   public void close() {
     watch.close();
+  }
+
+  private void inheritCosts(History history) {
+    SortedMap<RelationId, SourceProgress> earlier = history.atFloor().sources();
+    history
+        .latest()
+        .sources()
+        .forEach((source, latest) ->
+            readers.inherit(
+                source, earlier.getOrDefault(source, latest).offsets(), latest.offsets()));
   }
 
   private Tempo tempo() {

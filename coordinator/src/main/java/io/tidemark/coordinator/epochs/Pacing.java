@@ -31,14 +31,6 @@ public final class Pacing {
   private boolean wasSlow;
   private OptionalLong sealedNanos = OptionalLong.empty();
 
-  /**
-   * Starts again from the smallest epochs. Code that is not compiled yet would take many seconds
-   * over a full one, and nothing would commit meanwhile.
-   */
-  public void startCold() {
-    eventsPerLane = MIN_EVENTS;
-  }
-
   /** Sources slow down as memory or disks run short, but epochs go on: only commits free either. */
   int eventsPerLane(Strain worst) {
     return worst.freeDiskShare() == 0

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Says which member reads each partition, so that the events that wait for a member match its
  * weight. Only the commit tells where a reader has stopped. So a partition that moves rests, with
  * no reader, until the last epoch in which it was read has committed. It outlives generations, so
- * that a recovery moves only the partitions of the members that are gone.
+ * that a recovery knows what each partition costs.
  */
 public final class Readers {
   /** A partition's recent arrivals fade by this factor at each review. */
@@ -41,6 +41,9 @@ public final class Readers {
   private Map<NodeId, Load> loads = Map.of();
 
   private List<Member> members = List.of();
+
+  /** Whether no partition has been read in this generation, so that moving one costs nothing. */
+  private boolean rewound;
 
   private record Access(RelationId source, NodeId node) {}
 
@@ -96,9 +99,20 @@ public final class Readers {
     avoided = new Probation<>(clock, Limits.REBUILD_AFTER);
   }
 
+  /**
+   * Tells a new leader what the partitions of a source cost, by what they brought between two recent
+   * epochs. Otherwise its first deal would treat a hot partition like any other.
+   */
+  public void inherit(RelationId source, long[] earlier, long[] latest) {
+    partitionsOf(source, latest.length);
+    weigh(source, earlier, List.of());
+    weigh(source, latest, List.of(latest));
+  }
+
   /** Lets every partition have any reader at once, since all go back to the commit. */
   void generationStarted() {
     partitions().forEach(partition -> partition.lastReadEpoch = 0);
+    rewound = true;
   }
 
   /** Follows the members and the sources of the next epoch. */
@@ -106,6 +120,11 @@ public final class Readers {
     if (sources.keySet().retainAll(kept) || !next.equals(members)) {
       members = next;
       recount();
+    }
+    if (rewound) {
+      rewound = false;
+      deal(partitions());
+      level(partitions().count());
     }
   }
 
@@ -115,14 +134,8 @@ public final class Readers {
    * @param committedEpoch the epoch whose offsets the plan gives to new readers
    */
   int[] assign(RelationId source, int count, long epoch, long committedEpoch) {
-    List<Partition> partitions = sources.computeIfAbsent(source, _ -> new ArrayList<>());
-    while (partitions.size() < count) {
-      partitions.add(new Partition(source));
-    }
-    partitions.stream()
-        .filter(partition -> partition.wanted == null)
-        .sorted(Comparator.comparingDouble(partition -> -partition.cost))
-        .forEachOrdered(partition -> emptiest(partition).add(partition));
+    List<Partition> partitions = partitionsOf(source, count);
+    deal(partitions.stream());
     int[] readers = new int[count];
     for (int i = 0; i < count; i++) {
       Partition partition = partitions.get(i);
@@ -170,13 +183,17 @@ public final class Readers {
 
   /** Moves a few partitions from the fullest members to the emptiest. */
   void level() {
+    level(Math.ceilDiv(partitions().count(), Limits.MOVED_ONE_IN));
+  }
+
+  private void level(long mostMoves) {
     recount();
     double fairCost = loads.values().stream().mapToDouble(load -> load.cost).average().orElse(0);
     Queue<Load> givers = new PriorityQueue<>(Comparator.comparingDouble(load -> -load.level(0)));
     givers.addAll(loads.values());
     // Searching a thousand members for each partition would hold the leader up.
     Map<RelationId, Load> takers = new HashMap<>();
-    long movesLeft = Math.ceilDiv(partitions().count(), Limits.MOVED_ONE_IN);
+    long movesLeft = mostMoves;
     while (movesLeft > 0 && !givers.isEmpty()) {
       Load from = givers.remove();
       if (relieve(from, fairCost, takers)) {
@@ -193,14 +210,32 @@ public final class Readers {
     return load == null ? 0 : load.partitions.size();
   }
 
+  private List<Partition> partitionsOf(RelationId source, int count) {
+    List<Partition> partitions = sources.computeIfAbsent(source, _ -> new ArrayList<>());
+    while (partitions.size() < count) {
+      partitions.add(new Partition(source));
+    }
+    return partitions;
+  }
+
+  /** Finds a member for each partition that has none, the costliest first. */
+  private void deal(Stream<Partition> partitions) {
+    partitions
+        .filter(partition -> partition.wanted == null)
+        .sorted(Comparator.comparingDouble(partition -> -partition.cost))
+        .forEachOrdered(partition -> emptiest(partition).add(partition));
+  }
+
   private boolean relieve(Load from, double fairCost, Map<RelationId, Load> takers) {
     Partition best = null;
     Load bestTo = from;
     double bestExcess = Double.NEGATIVE_INFINITY;
+    Partition hottest =
+        from.partitions.stream().max(Comparator.comparingDouble(each -> each.cost)).orElse(null);
     for (Partition partition : from.partitions) {
       // A hot partition fills any member, and would be passed round and round. Its member gives
-      // up its other work first.
-      if (partition.cost > fairCost && from.member.weight() > Limits.WEIGHT_STEP) {
+      // up its other work first, other hot partitions included.
+      if (partition.equals(hottest) && partition.cost > fairCost && from.member.weight() > Limits.WEIGHT_STEP) {
         continue;
       }
       Load to = takers.computeIfAbsent(partition.source, _ -> emptiest(partition));

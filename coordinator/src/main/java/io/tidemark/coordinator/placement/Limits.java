@@ -40,6 +40,9 @@ public final class Limits {
   /** How long copies wait for a node that is down or left out before they are rebuilt elsewhere. */
   public static final Duration REBUILD_AFTER = Duration.ofSeconds(20);
 
+  /** A worker that has been loading its copies for this long is taken to hang, and to be down. */
+  public static final Duration LONGEST_LOAD = Duration.ofMinutes(5);
+
   /** Workers that are started together come up within this time, and should share one plan. */
   public static final Duration GATHER = Duration.ofSeconds(2);
 

@@ -40,6 +40,7 @@ final class Rehoming {
 
   /** Returns the homes that each shard should have now. */
   List<List<NodeId>> homes(Placement placement, CopyIndex copies) {
+    // A worker that is loading its copies will be up sooner than they could be rebuilt.
     downSinceNanos.keySet().removeIf(node -> workers.isUp(node) || workers.isLoading(node));
     Set<NodeId> awaited = new HashSet<>();
     for (NodeId node : copies.homeNodes()) {
@@ -84,7 +85,6 @@ final class Rehoming {
     return homes;
   }
 
-  /** A worker that is loading its copies will be up sooner than they could be rebuilt. */
   private long downNanos(NodeId node) {
     return clock.nanos() - downSinceNanos.computeIfAbsent(node, _ -> clock.nanos());
   }

@@ -49,7 +49,8 @@ public final class Workers {
 
   private Tempo tempo = Tempo.DIRECT;
 
-  private record Heard(WorkerStatus status, boolean direct, long atNanos, long lenientUntilNanos) {}
+  private record Heard(
+      WorkerStatus status, boolean direct, long atNanos, long lenientUntilNanos, long firstNanos) {}
 
   public Workers(Clock clock, Network network) {
     this.clock = clock;
@@ -77,7 +78,7 @@ public final class Workers {
             : work.generation() > busy.generation();
     busy = later && !work.resting() ? new Stamp(work.generation(), work.opened()) : busy;
     if (last == null || last.status.incarnation() != status.incarnation()) {
-      heard.put(node, new Heard(status, direct, now, now));
+      heard.put(node, new Heard(status, direct, now, now, now));
       known.add(node);
     } else if (last.status.sequence() < status.sequence()) {
       long silentNanos = now - last.atNanos;
@@ -86,7 +87,7 @@ public final class Workers {
       heard.put(
           node,
           new Heard(
-              status, direct, now, wasOnlyLate ? now + LENIENT_FOR_NANOS : last.lenientUntilNanos));
+              status, direct, now, wasOnlyLate ? now + LENIENT_FOR_NANOS : last.lenientUntilNanos, last.firstNanos));
     }
   }
 
@@ -97,7 +98,7 @@ public final class Workers {
             last.status,
             last.direct,
             Math.min(clock.nanos(), last.atNanos + nanos),
-            last.lenientUntilNanos));
+            last.lenientUntilNanos, last.firstNanos));
   }
 
   public void forget(Predicate<NodeId> gone) {
@@ -165,14 +166,12 @@ public final class Workers {
     return isUp(member.node()) && status(member.node()).incarnation() == member.incarnation();
   }
 
-  /** Returns whether a worker is up and has yet to run the dataflow. */
-  public boolean isCold(NodeId node) {
-    return isUp(node) && status(node).cold();
-  }
-
-  /** Returns whether a worker has started, and is still reading its copies from its disk. */
+  /** Returns whether a worker has started, and is still reading its copies from its disk, and does not seem to hang. */
   public boolean isLoading(NodeId node) {
-    return isHeard(node) && status(node).loading();
+    return isHeard(node)
+        && status(node).loading()
+        && clock.nanos() - requireNonNull(heard.get(node)).firstNanos
+            < Limits.LONGEST_LOAD.toNanos();
   }
 
   /**

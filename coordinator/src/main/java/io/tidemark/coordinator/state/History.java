@@ -110,6 +110,11 @@ public final class History {
     withheld = new Withheld(served().epoch(), newestCatalog().version());
   }
 
+  /** Returns the oldest epoch that short queries may be reading, about a second ago. */
+  public CommittedEpoch atFloor() {
+    return requireNonNull(epochs.ceilingEntry(floor)).getValue();
+  }
+
   /** Returns the catalog that the next epoch to open gets. */
   public Catalog newestCatalog() {
     return catalogs.lastEntry().getValue();

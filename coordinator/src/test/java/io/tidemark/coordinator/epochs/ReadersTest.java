@@ -82,6 +82,43 @@ class ReadersTest {
   }
 
   @Test
+  void twoHotPartitionsDoNotStayTogether() {
+    follow(100, 100, 100, 100);
+    int[] dealt = next();
+    assertThat(dealt[4]).isEqualTo(dealt[0]);
+    long[] ends = new long[PARTITIONS];
+    for (int second = 0; second < 10; second++) {
+      Arrays.setAll(ends, p -> ends[p] + (p == 0 || p == 4 ? 630_000 : 10_000));
+      readers.weigh(SOURCE, ends, List.of(ends));
+      readers.level();
+      dealt = next();
+    }
+    assertThat(dealt[4]).isNotEqualTo(dealt[0]);
+  }
+
+  @Test
+  void aNewLeaderKnowsTheHotPartitionAndSoDoesARecoveryThatLosesItsReader() {
+    long[] offsets = new long[PARTITIONS];
+    Arrays.setAll(offsets, partition -> partition == 0 ? 630_000 : 10_000);
+    readers.inherit(SOURCE, new long[PARTITIONS], offsets);
+    readers.generationStarted();
+    follow(100, 100, 100);
+    int[] dealt = next();
+    assertThat(counts(dealt)[dealt[0]]).isOne();
+
+    readers.generationStarted();
+    readers.follow(
+        IntStream.range(0, 3)
+            .filter(i -> i != dealt[0])
+            .mapToObj(i -> new Member(node(i), 0, 100))
+            .toList(),
+        List.of(SOURCE));
+    int[] after = readers.assign(SOURCE, PARTITIONS, 1, 0);
+    assertThat(after).doesNotContain(NOBODY);
+    assertThat(counts(after)[after[0]]).isLessThan(10);
+  }
+
+  @Test
   void aMemberThatCannotReachTheSourceHandsOnItsPartitionsUnlessNoneCan() {
     follow(100, 100, 100);
     next();
