@@ -133,11 +133,12 @@ final class Gateways {
     }
     // A gateway that has yet to hear of any epoch will start at the latest. A deaf one may yet
     // get a confirmation that was up to 3 s on its way, and needs a moment to hold that epoch.
-    long lowest = heard().stream()
-        .mapToLong(GatewayStatus::floor)
-        .filter(floor -> floor > 0)
-        .min()
-        .orElse(latestEpoch);
+    long lowest =
+        heard().stream()
+            .mapToLong(GatewayStatus::floor)
+            .filter(floor -> floor > 0)
+            .min()
+            .orElse(latestEpoch);
     return Math.max(lowest, epochBefore(DEAFNESS_NANOS));
   }
 

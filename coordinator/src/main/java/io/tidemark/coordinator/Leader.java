@@ -32,14 +32,13 @@ import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import io.tidemark.types.RelationId;
-import io.tidemark.protocol.SourceProgress;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -302,13 +301,17 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   }
 
   private void inheritCosts(History history) {
-    SortedMap<RelationId, SourceProgress> earlier = history.atFloor().sources();
-    history
-        .latest()
+    CommittedEpoch earlier = history.atFloor();
+    CommittedEpoch latest = history.latest();
+    Duration between = Duration.of(latest.timeMicros() - earlier.timeMicros(), ChronoUnit.MICROS);
+    latest
         .sources()
-        .forEach((source, latest) ->
+        .forEach((source, progress) ->
             readers.inherit(
-                source, earlier.getOrDefault(source, latest).offsets(), latest.offsets()));
+                source,
+                earlier.sources().getOrDefault(source, progress).offsets(),
+                progress.offsets(),
+                between));
   }
 
   private Tempo tempo() {

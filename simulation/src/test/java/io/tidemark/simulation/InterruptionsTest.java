@@ -192,6 +192,18 @@ class InterruptionsTest {
     assertThat(placements).extracting(InterruptionsTest::homes).containsOnly(homes(first()));
   }
 
+  @Test
+  void afterAPowerCutTheFirstToLoadWaitForTheLast() {
+    simulation.nodes().forEach(SimulatedNode::crash);
+    node(5).slowLoops(name -> name.equals("copy"), Duration.ofSeconds(4));
+    simulation.nodes().forEach(SimulatedNode::start);
+    simulation.nodes().forEach(SimulatedNode::restoreLoopSpeed);
+    simulation.runFor(Duration.ofSeconds(6));
+    awaitEvenLeads();
+
+    assertThat(placements).allMatch(placement -> placement.members().size() == 6);
+  }
+
   private void assertRecoversFromSilenceOf(SimulatedNode victim) {
     awaitEvenLeads();
     assertThat(longestGap()).isLessThan(Duration.ofSeconds(2));

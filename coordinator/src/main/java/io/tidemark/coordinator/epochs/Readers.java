@@ -9,6 +9,7 @@ import io.tidemark.protocol.Placement.Member;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -100,13 +101,17 @@ public final class Readers {
   }
 
   /**
-   * Tells a new leader what the partitions of a source cost, by what they brought between two recent
-   * epochs. Otherwise its first deal would treat a hot partition like any other.
+   * Tells a new leader what the partitions of a source cost, by what they brought between two
+   * recent epochs. Otherwise its first deal would treat a hot partition like any other.
    */
-  public void inherit(RelationId source, long[] earlier, long[] latest) {
-    partitionsOf(source, latest.length);
-    weigh(source, earlier, List.of());
-    weigh(source, latest, List.of(latest));
+  public void inherit(RelationId source, long[] earlier, long[] latest, Duration between) {
+    List<Partition> partitions = partitionsOf(source, latest.length);
+    double reviews = (double) Math.max(1, between.toMillis()) / Limits.REVIEW.toMillis();
+    for (int i = 0; i < Math.min(earlier.length, latest.length); i++) {
+      Partition partition = partitions.get(i);
+      partition.arrivals = Math.max(0, latest[i] - earlier[i]) / reviews / (1 - FADING);
+      partition.cost = Limits.TRIVIAL_EVENTS + partition.arrivals;
+    }
   }
 
   /** Lets every partition have any reader at once, since all go back to the commit. */
@@ -235,7 +240,9 @@ public final class Readers {
     for (Partition partition : from.partitions) {
       // A hot partition fills any member, and would be passed round and round. Its member gives
       // up its other work first, other hot partitions included.
-      if (partition.equals(hottest) && partition.cost > fairCost && from.member.weight() > Limits.WEIGHT_STEP) {
+      if (partition.equals(hottest)
+          && partition.cost > fairCost
+          && from.member.weight() > Limits.WEIGHT_STEP) {
         continue;
       }
       Load to = takers.computeIfAbsent(partition.source, _ -> emptiest(partition));

@@ -46,6 +46,9 @@ public final class Limits {
   /** Workers that are started together come up within this time, and should share one plan. */
   public static final Duration GATHER = Duration.ofSeconds(2);
 
+  /** After all have started again, how long the first to load their copies wait for the last. */
+  public static final Duration COLD_GATHER = Duration.ofSeconds(6);
+
   /** How long an epoch may wait for a node that is at work. A rollback only starts that again. */
   public static final Duration WORK_PATIENCE = Duration.ofSeconds(6);
 

@@ -225,13 +225,22 @@ public final class Supervisor {
   /**
    * A new leader waits a moment for workers of which it cannot tell yet whether they will be up.
    * That saves catching up a slow starter, and a second recovery for the former leader's worker.
+   * When all have just started, it waits longer for those that load their copies, since the others
+   * would need their share of the CPUs to catch up.
    */
   private boolean awaitsStarters(Placement old) {
     if (gatheringSinceNanos.isEmpty()) {
       gatheringSinceNanos = OptionalLong.of(clock.nanos());
     }
-    return clock.nanos() - gatheringSinceNanos.getAsLong() < Limits.GATHER.toNanos()
-        && index(old).inSyncNodes().stream()
+    long waitedNanos = clock.nanos() - gatheringSinceNanos.getAsLong();
+    List<NodeId> inSync = index(old).inSyncNodes();
+    if (waitedNanos < Limits.COLD_GATHER.toNanos()
+        && workers.up().stream().allMatch(node -> workers.status(node).cold())
+        && inSync.stream().anyMatch(workers::isLoading)) {
+      return true;
+    }
+    return waitedNanos < Limits.GATHER.toNanos()
+        && inSync.stream()
             .anyMatch(node ->
                 !workers.known().contains(node)
                     || workers.isLoading(node)

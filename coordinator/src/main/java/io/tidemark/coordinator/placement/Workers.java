@@ -87,7 +87,11 @@ public final class Workers {
       heard.put(
           node,
           new Heard(
-              status, direct, now, wasOnlyLate ? now + LENIENT_FOR_NANOS : last.lenientUntilNanos, last.firstNanos));
+              status,
+              direct,
+              now,
+              wasOnlyLate ? now + LENIENT_FOR_NANOS : last.lenientUntilNanos,
+              last.firstNanos));
     }
   }
 
@@ -98,7 +102,8 @@ public final class Workers {
             last.status,
             last.direct,
             Math.min(clock.nanos(), last.atNanos + nanos),
-            last.lenientUntilNanos, last.firstNanos));
+            last.lenientUntilNanos,
+            last.firstNanos));
   }
 
   public void forget(Predicate<NodeId> gone) {
@@ -166,7 +171,10 @@ public final class Workers {
     return isUp(member.node()) && status(member.node()).incarnation() == member.incarnation();
   }
 
-  /** Returns whether a worker has started, and is still reading its copies from its disk, and does not seem to hang. */
+  /**
+   * Returns whether a worker has started, and is still reading its copies from its disk, and does
+   * not seem to hang.
+   */
   public boolean isLoading(NodeId node) {
     return isHeard(node)
         && status(node).loading()

@@ -110,7 +110,7 @@ public final class History {
     withheld = new Withheld(served().epoch(), newestCatalog().version());
   }
 
-  /** Returns the oldest epoch that short queries may be reading, about a second ago. */
+  /** Returns the oldest epoch that short queries may be reading. */
   public CommittedEpoch atFloor() {
     return requireNonNull(epochs.ceilingEntry(floor)).getValue();
   }

@@ -7,6 +7,7 @@ import io.tidemark.protocol.Placement.Member;
 import io.tidemark.runtime.system.SystemClock;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -100,7 +101,7 @@ class ReadersTest {
   void aNewLeaderKnowsTheHotPartitionAndSoDoesARecoveryThatLosesItsReader() {
     long[] offsets = new long[PARTITIONS];
     Arrays.setAll(offsets, partition -> partition == 0 ? 630_000 : 10_000);
-    readers.inherit(SOURCE, new long[PARTITIONS], offsets);
+    readers.inherit(SOURCE, new long[PARTITIONS], offsets, Duration.ofSeconds(1));
     readers.generationStarted();
     follow(100, 100, 100);
     int[] dealt = next();
