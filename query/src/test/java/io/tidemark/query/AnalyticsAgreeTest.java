@@ -48,7 +48,7 @@ class AnalyticsAgreeTest {
           """,
           "DELETE FROM m WHERE id % 9 = 0",
           "INSERT INTO many SELECT i, i * 7919 % 1009 FROM generate_series(1, 30000) i",
-          "INSERT INTO bag VALUES (1), (1), (1), (2), (2), (NULL)");
+          "WITH v AS (VALUES (1), (1), (1), (2), (2), (NULL)) INSERT INTO bag TABLE v");
 
   private static final Client CLIENT = new Client(Database.onHeap(3).create(SCHEMA));
   private static PostgresServer server;

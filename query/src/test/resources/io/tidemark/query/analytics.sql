@@ -111,3 +111,11 @@ select * from generate_series(timestamp '2027-01-01', '2027-01-02', '0')
 select * from generate_series('a'::text, 'b')
 select s[i] from generate_series(1, 2) i, string_to_array('a,b', ',') s
 select id, part from m, upper(g) part
+
+select id, (k, n) = (3, 1), (k, g) <> (3, 'a'), row(k, g, id) < row(5, 'b', 30), (k, g) >= (5, 'b'), (k, g) is not distinct from (null, 'b'), (k, g) not in ((1, 'a'), (2, null)) from m
+select (k, g) = (1, 'a', 2) from m
+select id, width_bucket(n, 0.5, 3, 4), width_bucket(n, 3, 0, 6), width_bucket(f, 1, 4, 3), width_bucket(k, 10, 0, 5) from m
+select width_bucket(1, 2, 2, 3)
+select pg_size_pretty(10239::int8), pg_size_pretty(10240::int8), pg_size_pretty(10485247::int8), pg_size_pretty(10485248::int8), pg_size_pretty(-123456789012::int8), pg_size_pretty(sum(big)::numeric / 1000000 - sum(big) % 1000000 / 1000000 + 0) is null, pg_typeof(sum(k))::text from m
+select substring('order-123-x' from '[0-9]+'), substring('a@b.c', '@(.*)\.'), substring('abc' from 'x'), substring('ab' from 'a(x)?')
+select sum(id * (a + 2 * b + 3 * c + 5 * d)) from (select id, ntile(97) over (order by nullif(k, 7) desc, id) a, ntile(97) over (order by nullif(k - 500, 7) / 3.0::float8 nulls first, id desc) b, ntile(97) over (order by (k - 500)::numeric(9, 2) desc nulls last, id) c, ntile(97) over (partition by id % 2 = 0 order by (k - 500) * 18000000000000000, id) d from many) r

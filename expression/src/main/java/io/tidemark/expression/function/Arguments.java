@@ -94,6 +94,9 @@ final class Arguments {
 
   /** Fails unless the row may make a string of this length. */
   void checkLength(long length) {
+    if (limits.isFree(length)) {
+      return;
+    }
     long inputBytes = 0;
     for (Vector vector : vectors) {
       inputBytes += bytesOf(vector, row);

@@ -25,7 +25,7 @@ public final class Library {
           justify_days justify_hours justify_interval make_interval
           make_time make_timestamp make_timestamptz nextval overlay pg_sleep random
           regexp_match regexp_matches regexp_split_to_array row_to_json string_agg
-          timeofday to_number width_bucket
+          timeofday to_number
           acosd acosh array_dims array_fill array_ndims array_positions array_replace asind asinh atand atanh
           bit_count bit_length cosd cosh cot factorial gcd get_bit get_byte isfinite lcm min_scale normalize num_nonnulls
           num_nulls regexp_count regexp_instr regexp_like regexp_substr sha224 sha256 sha384 sha512 sind sinh
@@ -62,6 +62,7 @@ public final class Library {
     CatalogFunctions.register(REGISTRY);
     TimeReader.register(REGISTRY);
     Quoting.register(REGISTRY);
+    Reporting.register(REGISTRY);
     Sequences.register(REGISTRY);
   }
 

@@ -17,7 +17,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The functions that write and read names and constants as SQL has them, and {@code format}. */
+/** The functions that write and read names and constants as SQL has them. */
 public final class Quoting {
   /** PostgreSQL's keywords, but for those that can be any kind of name. */
   private static final Set<String> KEYWORDS =
@@ -45,9 +45,6 @@ public final class Quoting {
   private static final Pattern NAME =
       Pattern.compile(
           "\\s*+(?:\"(?<quoted>(?:[^\"]++|\"\")++)\"|(?<bare>[A-Za-z_\\P{ASCII}][\\w$\\P{ASCII}]*+))\\s*+(?<dot>\\.)?");
-  private static final Pattern SPECIFIER =
-      Pattern.compile(
-          "%%|%(?:(?<position>\\d{1,9})\\$)?(?<left>-*+)(?:(?<width>\\d{1,9})|(?<star>\\*)(?:(?<from>\\d{1,9})\\$)?)?(?<type>[sIL]?)");
 
   private Quoting() {}
 
@@ -64,7 +61,7 @@ public final class Quoting {
     registry.addGeneric("quote_literal", types -> types.size() == 1 ? literal : null);
     registry.addGeneric(
         "quote_nullable", types -> types.size() == 1 ? literal.seeingNulls() : null);
-    registry.addGeneric("format", Quoting::format);
+    registry.addGeneric("format", TextFormatter::resolve);
   }
 
   /** Returns a name, in quotes if it needs them. */
@@ -74,7 +71,7 @@ public final class Quoting {
         : '"' + name.replace("\"", "\"\"") + '"';
   }
 
-  private static String literal(@Nullable String value) {
+  static String literal(@Nullable String value) {
     if (value == null) {
       return "NULL";
     }
@@ -102,67 +99,7 @@ public final class Quoting {
     throw invalid("string is not a valid identifier: \"%s\"".formatted(text));
   }
 
-  private static @Nullable Overload format(List<SqlType> given) {
-    if (given.isEmpty() || !Coercions.allows(given.getFirst(), TEXT, CastContext.IMPLICIT)) {
-      return null;
-    }
-    List<SqlType> types =
-        given.stream().map(type -> type.equals(SqlType.UNKNOWN) ? TEXT : type).toList();
-    return Overload.byRow(types, TEXT, a -> a.isNull(0) ? null : format(types, a)).seeingNulls();
-  }
-
-  private static String format(List<SqlType> types, Arguments a) {
-    String pattern = a.text(0);
-    StringBuilder text = new StringBuilder();
-    int copied = 0;
-    int last = 0;
-    for (Matcher found = SPECIFIER.matcher(pattern); found.find(); copied = found.end()) {
-      text.append(pattern, copied, found.start());
-      if (found.group("type") == null) {
-        text.append('%');
-        continue;
-      } else if (found.group("type").isEmpty()) {
-        throw invalid("unrecognized format() type specifier");
-      }
-      String width = found.group("width");
-      if (found.group("star") != null) {
-        last = next(found.group("from"), last, a);
-        width = TextFormat.format(types.get(last), a.vector(last), a.row());
-      }
-      last = next(found.group("position"), last, a);
-      String value =
-          convert(found.group("type"), TextFormat.format(types.get(last), a.vector(last), a.row()));
-      long wide =
-          width == null ? 0 : ((LongVector) TextFormat.parse(SqlType.INTEGER, width)).values[0];
-      long missing = Math.max(0, Math.abs(wide) - value.codePointCount(0, value.length()));
-      a.checkLength(text.length() + value.length() + missing);
-      String padding = " ".repeat((int) missing);
-      text.append(wide < 0 || !found.group("left").isEmpty() ? value + padding : padding + value);
-    }
-    return text.append(pattern, copied, pattern.length()).toString();
-  }
-
-  private static int next(@Nullable String position, int last, Arguments a) {
-    int next = position == null ? last + 1 : Integer.parseInt(position);
-    if (next == 0 || next >= a.count()) {
-      throw invalid("format() has no argument " + next);
-    }
-    return next;
-  }
-
-  private static String convert(String type, @Nullable String value) {
-    if (type.equals("L")) {
-      return literal(value);
-    } else if (value != null) {
-      return type.equals("I") ? name(value) : value;
-    } else if (type.equals("I")) {
-      throw new SqlException(
-          SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier");
-    }
-    return "";
-  }
-
-  private static SqlException invalid(String message) {
+  static SqlException invalid(String message) {
     return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
   }
 }

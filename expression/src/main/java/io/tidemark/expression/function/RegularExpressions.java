@@ -1,5 +1,6 @@
 package io.tidemark.expression.function;
 
+import org.jspecify.annotations.Nullable;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
@@ -29,6 +30,16 @@ final class RegularExpressions {
    * reached.
    */
   private static final int INSTRUCTIONS_PER_STEP = 16;
+
+  /** With these, or with groups among alternatives, RE2 chooses other parts than PostgreSQL. */
+  private static final Pattern NOT_GREEDY = Pattern.compile("[*+?}]\\?");
+
+  static final Overload SUBSTRING =
+      new Overload(
+          List.of(SqlType.TEXT, SqlType.TEXT),
+          SqlType.TEXT,
+          true,
+          () -> Arguments.kernel(new Part()));
 
   private RegularExpressions() {}
 
@@ -115,10 +126,26 @@ final class RegularExpressions {
     }
   }
 
-  private static final class Replacement implements Arguments.Formula {
-    /** With these, or with groups among alternatives, RE2 chooses other parts than PostgreSQL. */
-    private static final Pattern NOT_GREEDY = Pattern.compile("[*+?}]\\?");
+  /** Gives what the first group matches, or what the whole pattern does if it has none. */
+  private static final class Part implements Arguments.Formula {
+    private Pattern last = Pattern.compile("");
 
+    @Override
+    public @Nullable String apply(Arguments arguments) {
+      String source = arguments.text(1);
+      if (!source.equals(last.pattern())) {
+        Pattern next = compile(source, Pattern.DOTALL | Pattern.LONGEST_MATCH);
+        if (NOT_GREEDY.matcher(source).find() || (next.groupCount() > 0 && source.contains("|"))) {
+          throw SqlException.unsupported("a lazy quantifier, or a group and |, in substring,");
+        }
+        last = next;
+      }
+      Matcher match = last.matcher(new MeteredText(arguments, last).readAtMost(1));
+      return match.find() ? match.group(Math.min(1, last.groupCount())) : null;
+    }
+  }
+
+  private static final class Replacement implements Arguments.Formula {
     private Pattern last = Pattern.compile("");
 
     @Override

@@ -38,6 +38,11 @@ public enum RowLimits {
     }
   }
 
+  /** Returns whether a string of this length may be made from any arguments. */
+  boolean isFree(long length) {
+    return length <= freeBytes;
+  }
+
   /** Returns whether a row may make so many values of a fixed size out of nothing. */
   boolean allowsArray(long elements) {
     return elements * Long.BYTES <= freeBytes;

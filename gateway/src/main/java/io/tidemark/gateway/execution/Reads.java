@@ -1,5 +1,8 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.plan.postgres.CatalogRows;
+import io.tidemark.plan.Catalog;
+import io.tidemark.gateway.session.PendingDdl;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Snapshot;
@@ -41,6 +44,15 @@ final class Reads {
     }
     Restriction restriction =
         Restriction.of(session.services().cluster(), session.user(), planning.plan());
+    PendingDdl ddl = session.transaction().ddl();
+    if (ddl != null && restriction == null && planning.plan().onlyDescribes()) {
+      Catalog own = ddl.catalog();
+      return query.open(
+          context(
+              snapshot,
+              parameters,
+              table -> CompletableFuture.completedFuture(CatalogRows.of(table, own))));
+    }
     return open(query, snapshot, parameters, restriction);
   }
 

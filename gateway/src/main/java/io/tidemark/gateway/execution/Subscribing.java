@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.plan.Rels;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Cluster;
@@ -64,7 +65,7 @@ public record Subscribing(
     }
     Settings settings = session.variables().current();
     Request request =
-        new Request(statement.sql(), types, values, statement.query().columns(), settings.zone());
+        new Request(statement.sql(), types, values, statement.query().columns(), settings.zone(), Rels.dependsOnUser(statement.query().plan()) ? session.user() : null);
     Cluster cluster = session.services().cluster();
     Subscription subscription =
         new Subscription(

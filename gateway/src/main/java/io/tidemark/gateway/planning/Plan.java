@@ -1,5 +1,8 @@
 package io.tidemark.gateway.planning;
 
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rels;
+import io.tidemark.plan.Rel;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Grants;
 import io.tidemark.plan.Relation;
@@ -83,7 +86,7 @@ public record Plan(
               statement,
               types,
               null,
-              PreparedQuery.prepare(copy.query(), catalog),
+              prepareForAnyUser(copy.query(), types.size(), catalog),
               List.of(),
               true);
       case Statement.Subscribe subscribe ->
@@ -91,7 +94,7 @@ public record Plan(
               statement,
               types,
               subscribe.copy() == null ? subscribe.columns() : null,
-              PreparedQuery.prepare(subscribe.query(), catalog),
+              prepareForAnyUser(subscribe.query(), types.size(), catalog),
               List.of(),
               true);
       case Statement.Explain explain -> {
@@ -118,6 +121,20 @@ public record Plan(
           new Plan(statement, types, null, null, List.of(), true);
       default -> new Plan(statement, types, null, null, List.of(), false);
     };
+  }
+
+  /** Prepares a query that takes {@code current_user} as one more parameter. */
+  public static PreparedQuery prepareForAnyUser(
+      Statement.Query query, int parameterCount, Catalog catalog) {
+    Rel plan = Rels.forUser(query.plan(), new Expr.Parameter(parameterCount, SqlType.TEXT));
+    return PreparedQuery.prepare(new Statement.Query(plan, query.columns()), catalog);
+  }
+
+  /** Returns the parameters of such a query. */
+  public static Vector[] withUser(Vector[] parameters, @Nullable String user) {
+    Vector[] all = Arrays.copyOf(parameters, parameters.length + 1);
+    all[parameters.length] = TextFormat.parse(SqlType.TEXT, user);
+    return all;
   }
 
   private static boolean readsShards(PreparedQuery query, Catalog catalog) {
@@ -150,6 +167,14 @@ public record Plan(
     Vector[] read = new Vector[values.size()];
     Arrays.setAll(read, i -> TextFormat.parse(parameterTypes.get(i), values.get(i), zone));
     return read;
+  }
+
+  /** Returns whether it is a query of nothing but the definitions. */
+  public boolean onlyDescribes() {
+    return statement instanceof Statement.Query
+        && calls.isEmpty()
+        && query != null
+        && query.reads().stream().allMatch(id -> CatalogSchema.find(id).isPresent());
   }
 
   public boolean endsTransaction() {

@@ -42,7 +42,7 @@ public final class PendingDdl {
   }
 
   /** Returns the catalog that later statements are bound against. */
-  Catalog catalog() {
+  public Catalog catalog() {
     return catalog;
   }
 

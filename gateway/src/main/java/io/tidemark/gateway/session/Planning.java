@@ -115,6 +115,9 @@ public final class Planning implements AutoCloseable {
         return true;
       }
       if (session.inBlock()) {
+        if (plan().onlyDescribes()) {
+          return true;
+        }
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "a query after CREATE, ALTER or DROP, or the use of a relation after ADD COLUMN, in the same"

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.subscribe;
 
+import io.tidemark.gateway.planning.Plan;
+import io.tidemark.plan.Rels;
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.session.Waiter;
 import io.tidemark.plan.Catalog;
@@ -159,9 +161,15 @@ final class Feed {
           "the subscribed query has other columns at epoch %d; subscribe again"
               .formatted(epoch.epoch()));
     }
+    if (request.user() == null && Rels.dependsOnUser(planned.bound().plan())) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the subscribed query depends on current_user at epoch %d; subscribe again"
+              .formatted(epoch.epoch()));
+    }
     return from != null && from.query().planned().suits(planned, catalog)
         ? from.query()
-        : new Followed(planned, parameters);
+        : new Followed(planned, Plan.withUser(parameters, request.user()));
   }
 
   /** {@code rows} are the changes, or at first the result or the beginning of a large one. */

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.subscribe;
 
+import io.tidemark.gateway.planning.Plan;
 import io.tidemark.client.Snapshot;
 import io.tidemark.expression.Functions;
 import io.tidemark.plan.Catalog;
@@ -35,7 +36,7 @@ record Followed(Planned planned, Vector[] parameters) {
                   .getFirst()
                   .bind(catalog, parameterTypes, zone)
                   .statement();
-      PreparedQuery query = PreparedQuery.prepare(bound, catalog);
+      PreparedQuery query = Plan.prepareForAnyUser(bound, parameterTypes.size(), catalog);
       return new Planned(
           bound,
           query,

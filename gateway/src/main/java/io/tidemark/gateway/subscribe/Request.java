@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sql a query
  * @param parameters its parameters' values, as text
+ * @param user who asks, if the query depends on that
  */
 public record Request(
     String sql,
     List<SqlType> parameterTypes,
     List<@Nullable String> parameters,
     List<Column> columns,
-    Zone zone) {}
+    Zone zone,
+    @Nullable String user) {}

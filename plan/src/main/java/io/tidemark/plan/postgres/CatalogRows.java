@@ -1,5 +1,6 @@
 package io.tidemark.plan.postgres;
 
+import io.tidemark.plan.Grants;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
@@ -124,9 +125,20 @@ public final class CatalogRows {
                     "rolsuper",
                     user.administrator())));
       }
+      case "pg_grant" -> {
+        addGrants(entries, catalog.grants(), Grants.PUBLIC);
+        users.forEach(user -> addGrants(entries, catalog.grants(), user.name()));
+      }
       case "pg_collation", "pg_database" -> add(Map.of());
       default -> {}
     }
+  }
+
+  private void addGrants(List<ClassEntry> entries, Grants grants, String grantee) {
+    String shown = grantee.equals(Grants.PUBLIC) ? "PUBLIC" : grantee;
+    entries.stream()
+        .filter(entry -> !entry.isIndex() && grants.has(grantee, entry.table().id()))
+        .forEach(entry -> add(Map.of("relid", entry.oid(), "grantee", shown)));
   }
 
   private static String connector(ClassEntry source) {

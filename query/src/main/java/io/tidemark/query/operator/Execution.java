@@ -1,5 +1,6 @@
 package io.tidemark.query.operator;
 
+import io.tidemark.types.SqlException;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Expr;
@@ -178,6 +179,18 @@ public final class Execution {
     private long bytes;
 
     private Reservation() {}
+
+    /** Sets the amount if that passes no limit, and returns whether it did. */
+    boolean trySet(long newBytes) {
+      long before = bytes;
+      try {
+        set(newBytes);
+        return true;
+      } catch (SqlException _) {
+        set(before);
+        return false;
+      }
+    }
 
     /** Sets the amount, and throws {@link SqlException} if that passes a limit. */
     public void set(long newBytes) {

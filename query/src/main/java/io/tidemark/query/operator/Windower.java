@@ -24,9 +24,12 @@ public final class Windower implements RowSource {
   /** Two arrays for the sort, and one for the starts of peer groups. */
   private static final int INDEX_BYTES_PER_ROW = 3 * Integer.BYTES;
 
+  private static final int MIN_RADIX_ROWS = 2048;
+
   private final Execution execution;
   private final RowSource input;
   private final Rel.Window plan;
+  private final List<Field> order;
   private final List<Field> peers;
   private final MergeSort sort;
   private final Execution.Reservation rowMemory;
@@ -36,6 +39,7 @@ public final class Windower implements RowSource {
   private final Vector[] columns;
   private int[] chosen = {};
   private boolean reading;
+  private @Nullable RadixSort radix;
   private @Nullable SortedRows rows;
   private List<WindowFunction> functions = List.of();
 
@@ -45,7 +49,7 @@ public final class Windower implements RowSource {
     this.plan = plan;
     List<SqlType> types = plan.input().types();
     List<Field> keys = SortKey.fields(plan.order(), types);
-    List<Field> order = new ArrayList<>(Field.of(types, plan.partition()));
+    order = new ArrayList<>(Field.of(types, plan.partition()));
     order.addAll(keys);
     peers = keys.subList(0, plan.peerKeys());
     sort = new MergeSort(execution, new RowOrder(order));
@@ -61,6 +65,7 @@ public final class Windower implements RowSource {
   public void open() {
     reading = true;
     rows = null;
+    radix = null;
     held.clear();
     input.open();
   }
@@ -75,7 +80,7 @@ public final class Windower implements RowSource {
         }
         case Step.Rows(Batch batch) -> take(batch);
         case Step.Done _ -> {
-          sort.begin(held.columns(), held.size());
+          beginSort();
           reading = false;
         }
       }
@@ -84,10 +89,12 @@ public final class Windower implements RowSource {
       return Step.DONE;
     }
     if (rows == null) {
-      if (!sort.advance()) {
+      if (!(radix == null ? sort.advance() : radix.advance())) {
         return Execution.YIELD;
       }
-      rows = start();
+      rows = start(radix == null ? sort.sorted() : radix.sorted());
+      radix = null;
+      functionMemory.set(0);
     }
     while (!execution.shouldYield()) {
       if (rows.findPeers(BATCH_ROWS)) {
@@ -105,11 +112,23 @@ public final class Windower implements RowSource {
     rowMemory.set(held.sizeBytes() + (long) INDEX_BYTES_PER_ROW * held.size());
   }
 
-  private SortedRows start() {
+  /** The faster sort takes more memory, so it is for when there is room. */
+  private void beginSort() {
+    long extraBytes = (long) RadixSort.BYTES_PER_ROW * held.size();
+    if (held.size() >= MIN_RADIX_ROWS && functionMemory.trySet(extraBytes)) {
+      radix = RadixSort.of(execution, order, held.columns(), held.size());
+    }
+    if (radix == null) {
+      functionMemory.set(0);
+      sort.begin(held.columns(), held.size());
+    }
+  }
+
+  private SortedRows start(int[] positions) {
     SortedRows sorted =
         new SortedRows(
             held.columns(),
-            sort.sorted(),
+            positions,
             held.size(),
             Field.of(plan.input().types(), plan.partition()),
             peers);

@@ -74,7 +74,7 @@ optionValue: STRING | sign=('-' | '+')? NUMBER | label;
 // Writes
 
 write
-  : 'insert' 'into' qualifiedName ('as' name)? nameList?
+  : ('with' commonTable (',' commonTable)*)? 'insert' 'into' qualifiedName ('as' name)? nameList?
       (query | 'default' 'values') onConflict?                                # insert
   | 'truncate' 'table'? 'only'? qualifiedName (',' 'only'? qualifiedName)*
       (('restart' | 'continue') 'identity')? ('cascade' | 'restrict')?        # truncate
@@ -254,6 +254,7 @@ primary
       withinGroup? ('filter' '(' 'where' filter=expression ')')? window?                   # call
   | keyword=('current_date' | 'current_timestamp' | 'localtimestamp' | 'current_user' | 'user'
       | 'current_role' | 'session_user' | 'current_catalog' | 'current_schema') # sessionValue
+  | qualifiedName '.' '*'                                                     # wholeRow
   | qualifiedName                                                             # column
   ;
 

@@ -57,13 +57,12 @@ final class UnsupportedSyntax {
           like any, like all, ilike any, ilike all, operator ( = OPERATOR(),
           [ [ = a multidimensional array, [ ? : = an array slice,
           [ : = an array slice, => = a named argument, := = a named argument,
-          . * = a whole-row reference,
           by ( ) = an empty grouping set,
           year to = an interval with fields, day to = an interval with fields,
           hour to = an interval with fields, minute to = an interval with fields,
           current_timestamp ( = a timestamp precision, localtimestamp ( = a timestamp precision,
           as ( insert = a write in WITH, as ( update = a write in WITH,
-          as ( delete = a write in WITH, ) insert = WITH before INSERT,
+          as ( delete = a write in WITH,
           ) update = WITH before UPDATE, ) delete = WITH before DELETE,
           bit varying = the type bit varying\
           """);

@@ -93,7 +93,10 @@ class GrantsTest {
     }
     StringWriter copied = new StringWriter();
     seller.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY mine TO STDOUT", copied);
-    assertThat(copied).hasToString("1\t10\n");
+    seller.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (SELECT note FROM own) TO STDOUT", copied);
+    assertThat(copied).hasToString("1\t10\n7\n");
+    assertThat(run(seller, "SELECT grantee || ' ' || table_name FROM information_schema.table_privileges"))
+        .containsExactlyInAnyOrder("seller mine", "seller own");
     assertThat(
             run(
                 seller,
@@ -147,6 +150,19 @@ class GrantsTest {
     administer("DROP MATERIALIZED VIEW shown", "CREATE VIEW shown AS TABLE sales");
     assertThat(stateOf(() -> run(seller, "TABLE shown"))).isEqualTo(DENIED);
     administer("DROP VIEW shown");
+  }
+
+  @Test
+  void subscribersOfOneViewEachGetTheirOwnRows() throws SQLException {
+    administer("CREATE USER rival", "GRANT SELECT ON own TO rival");
+    String sql = "SUBSCRIBE (SELECT amount FROM own)";
+    String rivalUrl = cluster.jdbcUrl(1).replace("user=tidemark", "user=rival");
+    try (Subscriber first = new Subscriber(connectSeller(), sql);
+        Subscriber second = new Subscriber(DriverManager.getConnection(rivalUrl), sql)) {
+      assertThat(first.until("commit", 0)).containsExactly("10");
+      assertThat(second.until("commit", 0)).containsExactly("999");
+    }
+    administer("DROP USER rival");
   }
 
   @Test

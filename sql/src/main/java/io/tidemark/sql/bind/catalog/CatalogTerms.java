@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.catalog;
 
+import io.tidemark.types.WireType;
 import static io.tidemark.sql.bind.catalog.Terms.call;
 import static io.tidemark.sql.bind.catalog.Terms.choose;
 import static io.tidemark.sql.bind.catalog.Terms.failure;
@@ -196,6 +197,14 @@ public final class CatalogTerms {
         yield lookUp(
             typing.call("concat_ws", text(" "), id(first), column), descriptions.get().indexes());
       }
+      case "pg_table_size",
+          "pg_relation_size",
+          "pg_total_relation_size",
+          "pg_indexes_size",
+          "pg_database_size" ->
+          Exprs.nullOf(SqlType.BIGINT);
+      case "pg_typeof" ->
+ Terms.cast(integer(WireType.oidOf(typing.settle(first).type())), CatalogType.REGTYPE.type());
       case "pg_get_userbyid" -> text("tidemark");
       case "pg_encoding_to_char" -> text("UTF8");
       case "pg_type_is_visible", "pg_collation_is_visible", "pg_function_is_visible" -> Exprs.TRUE;
@@ -218,17 +227,6 @@ public final class CatalogTerms {
   /** These only ever see the names and options that the catalog has, or nothing at all. */
   private @Nullable Expr formatting(String name, List<Expr> arguments) {
     return switch (name) {
-      case "pg_table_size",
-          "pg_relation_size",
-          "pg_total_relation_size",
-          "pg_indexes_size",
-          "pg_database_size" ->
-          Exprs.nullOf(SqlType.BIGINT);
-      case "pg_size_pretty" -> {
-        Expr size = id(arguments.getFirst());
-        yield choose(
-            Exprs.isNotNull(size), refusedIfReached(name, size), Exprs.nullOf(SqlType.TEXT));
-      }
       case "json_build_object" -> refusedIfReached(name, arguments.getLast());
       default -> null;
     };

@@ -43,7 +43,7 @@ public final class Recursion {
 
   /** Binds a common table, if it is recursive. */
   public Optional<BoundQuery> bind(CommonTableContext table, Scope scope) {
-    if (((QueryContext) table.getParent()).recursive == null) {
+    if (!(table.getParent() instanceof QueryContext query && query.recursive != null)) {
       return Optional.empty();
     }
     if (!binding.catalogTerms().isCatalogQuery()

@@ -63,7 +63,7 @@ public final class QueryBinder {
 
   /** Clauses after a query in parentheses count as its own, and so can sort by its input. */
   private BoundQuery bind(QueryContext query, Scope outer, Ordering after) {
-    Scope scope = withCommonTables(query, outer);
+    Scope scope = withCommonTables(query.commonTable(), outer);
     Ordering ordering = after.plus(query);
     BoundQuery bound =
         switch (query.setExpression()) {
@@ -76,10 +76,10 @@ public final class QueryBinder {
     return bound;
   }
 
-  private Scope withCommonTables(QueryContext query, Scope outer) {
+  public Scope withCommonTables(List<CommonTableContext> tables, Scope outer) {
     Scope scope = outer;
     Set<String> names = new HashSet<>();
-    for (CommonTableContext table : query.commonTable()) {
+    for (CommonTableContext table : tables) {
       String name = table.name().getText();
       if (!names.add(name)) {
         throw Errors.of(

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.scalar;
 
+import io.tidemark.sql.grammar.SqlParser.WholeRowContext;
 import com.google.common.primitives.Longs;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.Binding;
@@ -139,6 +140,7 @@ public final class ExpressionBinder {
     return switch (primary) {
       case LiteralContext literal -> bind(literal.constant());
       case ColumnContext column -> scope.column(Names.parts(column.qualifiedName()));
+      case WholeRowContext _ -> throw SqlException.unsupported("a whole-row reference");
       case IntervalLiteralContext interval -> interval(interval);
       case TypedLiteralContext typed ->
           typing.cast(quoted(typed.STRING().getText()), TypeBinder.bind(typed.typeName()));

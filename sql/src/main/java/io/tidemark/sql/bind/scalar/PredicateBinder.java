@@ -50,6 +50,8 @@ final class PredicateBinder {
       case InContext in -> negatedIf(in.not, in(in));
       case LikeContext like -> negatedIf(like.not, like(like));
       case IsContext is -> typing.call(testName(is), bind(is.predicate()));
+      case IsDistinctContext is when RowComparisons.isRow(is.predicate(0)) ->
+          negatedIf(is.not, rows().compare(RowComparisons.DISTINCT, is.predicate(0), is.predicate(1)));
       case IsDistinctContext is ->
           typing.call(
               is.not == null ? "is distinct from" : Exprs.NOT_DISTINCT,
@@ -67,6 +69,9 @@ final class PredicateBinder {
     String operator = comparison.comparator().getText();
     if (comparison.predicate(0) instanceof ComparisonContext) {
       throw Errors.syntax("syntax error at or near \"" + operator + "\"");
+    }
+    if (RowComparisons.isRow(comparison.predicate(0))) {
+      return rows().compare(operator, comparison.predicate(0), comparison.predicate(1));
     }
     return typing.call(operator, bind(comparison.predicate(0)), bind(comparison.predicate(1)));
   }
@@ -88,7 +93,17 @@ final class PredicateBinder {
     return Exprs.and(List.of(typing.call(">=", operand, low), typing.call("<=", operand, high)));
   }
 
+  private RowComparisons rows() {
+    return new RowComparisons(expressions);
+  }
+
   private Expr in(InContext in) {
+    if (in.query() == null && RowComparisons.isRow(in.predicate())) {
+      return Exprs.or(
+          in.expressions().expression().stream()
+              .map(item -> rows().compare("=", in.predicate(), item))
+              .toList());
+    }
     Expr operand = bind(in.predicate());
     if (in.query() != null) {
       return anyRow(operand, "=", in.query());

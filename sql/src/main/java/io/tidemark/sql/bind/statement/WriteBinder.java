@@ -91,6 +91,7 @@ final class WriteBinder {
     List<Integer> positions = Names.positions(table, insert.nameList());
     UnaryOperator<List<Expr>> complete =
         values -> fullRow(table, positions, values, insert.nameList() != null);
+    Scope scope = queries.withCommonTables(insert.commonTable(), Scope.ROOT);
     QueryContext query = insert.query();
     BoundQuery rows;
     if (query == null) {
@@ -98,11 +99,11 @@ final class WriteBinder {
     } else if (query.getChildCount() == 1
         && query.setExpression() instanceof ValuesTermContext values) {
       // Each cell converts to its column's type, not to a type common to all rows.
-      List<List<Expr>> given = queries.rows(values, Scope.ROOT, () -> DEFAULT);
+      List<List<Expr>> given = queries.rows(values, scope, () -> DEFAULT);
       binding.countNodes((long) given.size() * (table.columns().size() - given.getFirst().size()));
       rows = queries.table(given.stream().map(complete).toList());
     } else {
-      BoundQuery source = queries.bind(query, Scope.ROOT);
+      BoundQuery source = queries.bind(query, scope);
       return insert(insert, table, source.node(), complete.apply(source.values()));
     }
     return insert(insert, table, rows.node(), rows.values());

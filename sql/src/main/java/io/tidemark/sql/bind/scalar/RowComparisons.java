@@ -1,0 +1,80 @@
+package io.tidemark.sql.bind.scalar;
+
+import io.tidemark.plan.Expr;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.Typing;
+import io.tidemark.sql.grammar.SqlParser.CallContext;
+import io.tidemark.sql.grammar.SqlParser.ExpressionsContext;
+import io.tidemark.sql.grammar.SqlParser.WholeRowContext;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.syntax.Limits;
+import io.tidemark.types.SqlException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.antlr.v4.runtime.ParserRuleContext;
+
+/** Binds comparisons of rows, such as {@code (a, b) > (1, 2)}, field by field. */
+record RowComparisons(ExpressionBinder expressions) {
+  static final String DISTINCT = "is distinct from";
+
+  /** Each field nests the condition deeper. */
+  private static final int MAX_ORDERED_FIELDS = 32;
+
+  static boolean isRow(ParserRuleContext operand) {
+    return switch (Shapes.core(operand)) {
+      case ExpressionsContext _, WholeRowContext _ -> true;
+      case CallContext call -> call.functionName().getText().equals("row");
+      default -> false;
+    };
+  }
+
+  List<Expr> fields(ParserRuleContext row) {
+    return switch (Shapes.core(row)) {
+      case ExpressionsContext list -> expressions.bind(list);
+      case CallContext call when isRow(call) -> expressions.bind(call.expressions());
+      case WholeRowContext whole ->
+          Output.values(expressions.scope().table(Names.parts(whole.qualifiedName())).columns());
+      default -> throw SqlException.unsupported("comparing a row constructor with another value");
+    };
+  }
+
+  /** Whole rows count NULLs as equal in PostgreSQL, so only IS DISTINCT FROM takes them here. */
+  Expr compare(String operator, ParserRuleContext left, ParserRuleContext right) {
+    if (!operator.equals(DISTINCT)
+        && (Shapes.core(left) instanceof WholeRowContext
+            || Shapes.core(right) instanceof WholeRowContext)) {
+      throw SqlException.unsupported("a whole-row reference");
+    }
+    return compare(operator, fields(left), fields(right));
+  }
+
+  private Expr compare(String operator, List<Expr> left, List<Expr> right) {
+    if (left.size() != right.size() || left.isEmpty()) {
+      throw Errors.syntax("unequal number of entries in row expressions");
+    }
+    Typing typing = expressions.binding().typing();
+    if (List.of("=", "<>", DISTINCT).contains(operator)) {
+      List<Expr> tests =
+          IntStream.range(0, left.size())
+              .<Expr>mapToObj(i -> typing.call(operator, left.get(i), right.get(i)))
+              .toList();
+      return operator.equals("=") ? Exprs.and(tests) : Exprs.or(tests);
+    }
+    if (left.size() > MAX_ORDERED_FIELDS) {
+      throw Limits.tooComplex("it orders rows of more than " + MAX_ORDERED_FIELDS + " fields");
+    }
+    Expr rest = typing.call(operator, left.getLast(), right.getLast());
+    for (int i = left.size() - 2; i >= 0; i--) {
+      Expr equal = typing.call("=", left.get(i), right.get(i));
+      expressions.binding().countCopies(equal, 1);
+      rest =
+          Exprs.or(
+              List.of(
+                  typing.call(operator.substring(0, 1), left.get(i), right.get(i)),
+                  Exprs.and(List.of(equal, rest))));
+    }
+    return rest;
+  }
+}
