@@ -1,7 +1,7 @@
 package io.tidemark.plan;
 
-import io.tidemark.types.SqlType;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;

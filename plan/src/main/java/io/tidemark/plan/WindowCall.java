@@ -25,6 +25,8 @@ public record WindowCall(Function function, List<Expr> arguments, Frame frame, S
     SUM,
     MIN,
     MAX,
+    /** Takes a value and whether its row counts, and gives an array of the frame's values. */
+    COLLECT,
     /**
      * Takes the value by which the rows are sorted, with NULLs last, and a fraction or an array of
      * them. So does {@link #PERCENTILE_DISC}, and {@link #MODE} takes only the value.

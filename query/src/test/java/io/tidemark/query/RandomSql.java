@@ -60,7 +60,13 @@ final class RandomSql {
                 "DO NOTHING",
                 update,
                 update,
-                update + " WHERE " + pick("excluded.c > x.c", "x.* IS DISTINCT FROM excluded.*", "(x.c, x.t) < (excluded.c, excluded.t)", condition("x"))));
+                update
+                    + " WHERE "
+                    + pick(
+                        "excluded.c > x.c",
+                        "x.* IS DISTINCT FROM excluded.*",
+                        "(x.c, x.t) < (excluded.c, excluded.t)",
+                        condition("x"))));
   }
 
   /** Returns a query with a total order. */

@@ -17,6 +17,8 @@ select id, max(k) over (order by ts range between '1 month' preceding and '1 day
 select id, sum(k) over (order by k range 9223372036854775807 preceding), sum(k) over (order by id rows between current row and 9223372036854775 following) from m
 select sum(a), sum(b), sum(c), sum(d) from (select sum(k) over (order by id rows 5000 preceding) a, min(k) over (order by id desc rows 30 preceding) b, lead(id, 1500) over (partition by k % 3 order by k, id) c, count(*) over (order by k groups 2 preceding) d from many) r
 with c as (select id, lag(id) over (order by k) as before from m) select count(*) from c a join c b using (id) where a.before is distinct from b.before
+select id, array_agg(k) over w, string_agg(g, '-') over w, array_agg(ts) filter (where k > 8) over w from m window w as (order by id rows between 2 preceding and 1 following exclude current row)
+select sum(cardinality(a)) from (select array_agg(k) over (order by id) a from many where id < 3000) r
 select ntile(0) over () from m
 select nth_value(k, 0) over () from m
 select sum(k) over (order by id rows -1 preceding) from m

@@ -3,13 +3,10 @@ package io.tidemark.expression.function;
 import static io.tidemark.types.SqlType.BOOLEAN;
 import static io.tidemark.types.SqlType.TEXT;
 
-import io.tidemark.expression.CastContext;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.text.TextFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package io.tidemark.expression.function;
 
-import org.jspecify.annotations.Nullable;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
@@ -9,6 +8,7 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The operators and functions of regular expressions. RE2 runs them in time linear in the text. */
 final class RegularExpressions {

@@ -44,10 +44,7 @@ final class Reporting {
         });
     registry.add("pg_size_pretty", List.of(BIGINT), TEXT, a -> size(a.integer(0)));
     registry.add(
-        "pg_size_pretty",
-        List.of(NUMERIC),
-        TEXT,
-        a -> size((long) a.decimal(0).doubleValue()));
+        "pg_size_pretty", List.of(NUMERIC), TEXT, a -> size((long) a.decimal(0).doubleValue()));
   }
 
   private static long count(Arguments a, boolean hasBounds) {

@@ -61,7 +61,11 @@ final class TextSlices {
         a -> substring(a.slice(0), a.integer(1), a.integer(2)));
     registry.alias("substring", "substr");
     for (List<SqlType> parameters : List.of(TWO, List.of(TEXT, TEXT, TEXT))) {
-      registry.add("substring", parameters.size() == 2 ? RegularExpressions.SUBSTRING : Overload.refused("substring with a SIMILAR pattern", parameters));
+      registry.add(
+          "substring",
+          parameters.size() == 2
+              ? RegularExpressions.SUBSTRING
+              : Overload.refused("substring with a SIMILAR pattern", parameters));
     }
     addCut(
         registry,

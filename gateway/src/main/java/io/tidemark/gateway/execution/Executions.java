@@ -48,7 +48,8 @@ public final class Executions {
                 CopyOptions.of(copy.options()),
                 copy.query().columns(),
                 session.variables().current().zone());
-        yield new CopyingOut(Reads.open(session, planning, Plan.withUser(parameters, session.user())), writer);
+        yield new CopyingOut(
+            Reads.open(session, planning, Plan.withUser(parameters, session.user())), writer);
       }
       case Statement.Subscribe subscribe ->
           Subscribing.start(session, planning, subscribe, parameters);

@@ -1,14 +1,14 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.plan.postgres.CatalogRows;
-import io.tidemark.plan.Catalog;
-import io.tidemark.gateway.session.PendingDdl;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Snapshot;
+import io.tidemark.gateway.session.PendingDdl;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.postgres.CatalogRows;
 import io.tidemark.plan.postgres.CatalogSchema;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.PreparedQuery;

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.plan.Rels;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Cluster;
@@ -15,6 +14,7 @@ import io.tidemark.gateway.subscribe.Subscription;
 import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.Step;
 import io.tidemark.types.Column;
@@ -65,7 +65,13 @@ public record Subscribing(
     }
     Settings settings = session.variables().current();
     Request request =
-        new Request(statement.sql(), types, values, statement.query().columns(), settings.zone(), Rels.dependsOnUser(statement.query().plan()) ? session.user() : null);
+        new Request(
+            statement.sql(),
+            types,
+            values,
+            statement.query().columns(),
+            settings.zone(),
+            Rels.dependsOnUser(statement.query().plan()) ? session.user() : null);
     Cluster cluster = session.services().cluster();
     Subscription subscription =
         new Subscription(

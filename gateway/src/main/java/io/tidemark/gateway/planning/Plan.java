@@ -1,11 +1,11 @@
 package io.tidemark.gateway.planning;
 
-import io.tidemark.plan.Expr;
-import io.tidemark.plan.Rels;
-import io.tidemark.plan.Rel;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.Grants;
+import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.postgres.CatalogSchema;
 import io.tidemark.query.Explanations;

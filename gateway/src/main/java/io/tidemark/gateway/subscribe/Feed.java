@@ -1,10 +1,10 @@
 package io.tidemark.gateway.subscribe;
 
-import io.tidemark.gateway.planning.Plan;
-import io.tidemark.plan.Rels;
 import io.tidemark.client.Snapshot;
+import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.session.Waiter;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Rels;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;

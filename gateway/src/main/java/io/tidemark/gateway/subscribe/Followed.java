@@ -1,8 +1,8 @@
 package io.tidemark.gateway.subscribe;
 
-import io.tidemark.gateway.planning.Plan;
 import io.tidemark.client.Snapshot;
 import io.tidemark.expression.Functions;
+import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;

@@ -1,9 +1,9 @@
 package io.tidemark.plan.postgres;
 
-import io.tidemark.plan.Grants;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Grants;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.User;

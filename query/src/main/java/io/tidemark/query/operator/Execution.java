@@ -1,6 +1,5 @@
 package io.tidemark.query.operator;
 
-import io.tidemark.types.SqlException;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Expr;
@@ -10,6 +9,7 @@ import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.util.ArrayList;

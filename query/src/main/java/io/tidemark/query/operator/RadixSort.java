@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stable sort of row numbers by keys that each fit a long. It compares nothing, and makes one pass
- * for each 11 bits in which a key varies. It can pause between passes.
+ * A stable sort of row numbers by keys that each fit a long. It compares nothing, and makes one
+ * pass for each 11 bits in which a key varies. It can pause between passes.
  */
 final class RadixSort {
   /** Two keys and two row numbers. */
@@ -47,7 +47,8 @@ final class RadixSort {
   }
 
   /** Returns null unless each key fits a long. */
-  static @Nullable RadixSort of(Execution execution, List<Field> order, Vector[] columns, int size) {
+  static @Nullable RadixSort of(
+      Execution execution, List<Field> order, Vector[] columns, int size) {
     List<IntToLongFunction> stages = new ArrayList<>();
     for (Field field : order.reversed()) {
       Vector column = columns[field.column()];

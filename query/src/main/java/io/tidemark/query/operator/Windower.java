@@ -9,7 +9,6 @@ import io.tidemark.query.window.Operand;
 import io.tidemark.query.window.SortedRows;
 import io.tidemark.query.window.WindowFunction;
 import io.tidemark.types.Batch;
-import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.Field;
@@ -159,7 +158,7 @@ public final class Windower implements RowSource {
       for (int i = 0; i < functions.size(); i++) {
         functions.get(i).append(columns[first + i]);
         // One long text may be the result for every row.
-        bytes += columns[first + i] instanceof BytesVector texts ? texts.used : 0;
+        bytes += functions.get(i).resultBytes(columns[first + i]);
       }
     }
     if (count == 0) {
@@ -168,7 +167,7 @@ public final class Windower implements RowSource {
     functionMemory.set(functions.stream().mapToLong(WindowFunction::sizeBytes).sum());
     output.clear();
     output.gather(held.batch(), chosen, count);
-    execution.spend((long) count * (1 + functions.size()));
+    execution.spend((long) count * (1 + functions.size()) + bytes / Long.BYTES);
     return new Step.Rows(new Batch(columns, count));
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.query.window;
 
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.WindowCall;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
@@ -17,6 +18,11 @@ import java.util.function.LongSupplier;
 public interface WindowFunction {
   /** Appends the result for the current row. */
   void append(Vector out);
+
+  /** Returns how many bytes a batch's results take, beyond a fixed size for each. */
+  default long resultBytes(Vector out) {
+    return out instanceof BytesVector texts ? texts.used : 0;
+  }
 
   /** Returns about how much memory it holds. */
   default long sizeBytes() {
@@ -44,6 +50,7 @@ public interface WindowFunction {
       case LAST_VALUE -> pick(frame, arguments.getFirst(), () -> frame.size() - 1);
       case NTH_VALUE -> pick(frame, arguments.getFirst(), () -> nth(rows, arguments.getLast()));
       case COUNT, SUM, MIN, MAX -> FrameAggregate.of(call, arguments.getFirst(), frame);
+      case COLLECT -> new FrameArray(call.type(), arguments, frame);
       case PERCENTILE_CONT, PERCENTILE_DISC, MODE -> new OrderedSet(call, arguments, rows);
     };
   }

@@ -93,9 +93,15 @@ class GrantsTest {
     }
     StringWriter copied = new StringWriter();
     seller.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY mine TO STDOUT", copied);
-    seller.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (SELECT note FROM own) TO STDOUT", copied);
+    seller
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyOut("COPY (SELECT note FROM own) TO STDOUT", copied);
     assertThat(copied).hasToString("1\t10\n7\n");
-    assertThat(run(seller, "SELECT grantee || ' ' || table_name FROM information_schema.table_privileges"))
+    assertThat(
+            run(
+                seller,
+                "SELECT grantee || ' ' || table_name FROM information_schema.table_privileges"))
         .containsExactlyInAnyOrder("seller mine", "seller own");
     assertThat(
             run(
@@ -163,6 +169,20 @@ class GrantsTest {
       assertThat(second.until("commit", 0)).containsExactly("999");
     }
     administer("DROP USER rival");
+  }
+
+  @Test
+  void aGrantCommitsWithItsViewAndFollowsARename() throws SQLException {
+    administer(
+        "BEGIN",
+        "CREATE MATERIALIZED VIEW fresh AS SELECT sum(amount) FROM mine",
+        "GRANT SELECT ON fresh TO seller",
+        "COMMIT",
+        "ALTER MATERIALIZED VIEW fresh RENAME TO moved",
+        "CREATE VIEW fresh AS TABLE sales");
+    assertThat(run(seller, "TABLE moved")).containsExactly("10");
+    assertThat(stateOf(() -> run(seller, "TABLE fresh"))).isEqualTo(DENIED);
+    administer("DROP MATERIALIZED VIEW moved", "DROP VIEW fresh");
   }
 
   @Test

@@ -97,6 +97,18 @@ class ConsoleTest {
   }
 
   @Test
+  void aUserWithoutGrantsGetsTheQueryBoxAndNoOverview() throws Exception {
+    administer("CREATE USER seller PASSWORD 'own rows'");
+    page.browser().get(url(0, "/"));
+    page.logIn("seller", "own rows");
+    page.awaitText("who", "seller on node1");
+    page.awaitText("trouble", "permission denied");
+    page.query("TABLE tidemark.rejected_events");
+    page.awaitText("results", "42501");
+    assertThat(page.element("nodes").getText()).doesNotContain("node3");
+  }
+
+  @Test
   void noEdgeRunsBehindARelationThatItDoesNotJoin() throws Exception {
     administer(
         "CREATE TABLE prices (item_id BIGINT PRIMARY KEY)",

@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.catalog;
 
-import io.tidemark.types.WireType;
 import static io.tidemark.sql.bind.catalog.Terms.call;
 import static io.tidemark.sql.bind.catalog.Terms.choose;
 import static io.tidemark.sql.bind.catalog.Terms.failure;
@@ -23,6 +22,7 @@ import io.tidemark.sql.logical.Exprs;
 import io.tidemark.types.CatalogType;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.WireType;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -204,7 +204,8 @@ public final class CatalogTerms {
           "pg_database_size" ->
           Exprs.nullOf(SqlType.BIGINT);
       case "pg_typeof" ->
- Terms.cast(integer(WireType.oidOf(typing.settle(first).type())), CatalogType.REGTYPE.type());
+          Terms.cast(
+              integer(WireType.oidOf(typing.settle(first).type())), CatalogType.REGTYPE.type());
       case "pg_get_userbyid" -> text("tidemark");
       case "pg_encoding_to_char" -> text("UTF8");
       case "pg_type_is_visible", "pg_collation_is_visible", "pg_function_is_visible" -> Exprs.TRUE;

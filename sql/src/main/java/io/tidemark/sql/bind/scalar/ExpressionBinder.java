@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.scalar;
 
-import io.tidemark.sql.grammar.SqlParser.WholeRowContext;
 import com.google.common.primitives.Longs;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.Binding;
@@ -40,6 +39,7 @@ import io.tidemark.sql.grammar.SqlParser.TypecastContext;
 import io.tidemark.sql.grammar.SqlParser.TypedLiteralContext;
 import io.tidemark.sql.grammar.SqlParser.ValueContext;
 import io.tidemark.sql.grammar.SqlParser.WhenContext;
+import io.tidemark.sql.grammar.SqlParser.WholeRowContext;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.syntax.NumberLiterals;
 import io.tidemark.types.SqlException;

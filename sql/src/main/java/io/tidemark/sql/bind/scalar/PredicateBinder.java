@@ -51,7 +51,8 @@ final class PredicateBinder {
       case LikeContext like -> negatedIf(like.not, like(like));
       case IsContext is -> typing.call(testName(is), bind(is.predicate()));
       case IsDistinctContext is when RowComparisons.isRow(is.predicate(0)) ->
-          negatedIf(is.not, rows().compare(RowComparisons.DISTINCT, is.predicate(0), is.predicate(1)));
+          negatedIf(
+              is.not, rows().compare(RowComparisons.DISTINCT, is.predicate(0), is.predicate(1)));
       case IsDistinctContext is ->
           typing.call(
               is.not == null ? "is distinct from" : Exprs.NOT_DISTINCT,

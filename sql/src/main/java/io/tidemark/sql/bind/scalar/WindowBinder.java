@@ -71,7 +71,10 @@ final class WindowBinder {
       }
       return windows.add(window, bound);
     }
-    if (!Aggregates.isKnown(name) || call.distinct != null || call.orderBy() != null) {
+    boolean collects = name.equals("array_agg") || name.equals("string_agg");
+    if (!(collects || Aggregates.isKnown(name))
+        || call.distinct != null
+        || call.orderBy() != null) {
       throw SqlException.unsupported(
           "the window function "
               + name
@@ -79,11 +82,44 @@ final class WindowBinder {
     }
     refuseInView(name);
     Expr filter = call.filter == null ? null : typing.condition(inner.bind(call.filter), "FILTER");
+    if (collects) {
+      return collect(name, arguments, filter == null ? Exprs.TRUE : filter, window, frame);
+    }
     Aggregates parts =
         new Aggregates(binding, (part, type) -> windows.add(window, aggregate(part, frame, type)));
     return call.star != null && name.equals("count")
         ? parts.countRows(filter)
         : parts.call(name, arguments, false, filter);
+  }
+
+  private Expr collect(
+      String name, List<Expr> arguments, Expr filter, Windows.Window window, Frame frame) {
+    boolean joins = name.equals("string_agg");
+    if (arguments.size() != (joins ? 2 : 1)) {
+      throw Aggregates.undefined(name, arguments);
+    }
+    Expr first = arguments.getFirst();
+    Expr value = joins ? typing.implicit(first, SqlType.TEXT) : typing.settle(first);
+    if (value.type().element() != null || (joins && !Exprs.isConstant(arguments.getLast()))) {
+      throw SqlException.unsupported(name + " of arrays, or with a delimiter that varies,");
+    }
+    Expr counts = joins ? Exprs.and(List.of(filter, Exprs.isNotNull(value))) : filter;
+    Expr array =
+        windows.add(
+            window,
+            new WindowCall(
+                Function.COLLECT,
+                List.of(Exprs.when(filter, value), counts),
+                frame,
+                SqlType.arrayOf(value.type())));
+    return joins
+        ? typing.call(
+            "array_to_string",
+            array,
+            Exprs.coalesce(
+                typing.implicit(arguments.getLast(), SqlType.TEXT),
+                new Expr.Literal("", SqlType.TEXT)))
+        : array;
   }
 
   private void refuseInView(String name) {

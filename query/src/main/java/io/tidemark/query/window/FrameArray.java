@@ -1,0 +1,59 @@
+package io.tidemark.query.window;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.ObjectVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.util.List;
+
+/** An array of the values in each row's frame, or NULL if there are none. */
+final class FrameArray implements WindowFunction {
+  private static final int BYTES_PER_ELEMENT = 16;
+
+  private final SqlType element;
+  private final Operand value;
+  private final Operand counts;
+  private final FrameCursor frame;
+  private long batchBytes;
+
+  FrameArray(SqlType type, List<Operand> arguments, FrameCursor frame) {
+    element = requireNonNull(type.element());
+    value = arguments.getFirst();
+    counts = arguments.getLast();
+    this.frame = frame;
+  }
+
+  @Override
+  public void append(Vector out) {
+    frame.advance();
+    Vector array = Vector.of(element);
+    for (int run = 0; run < frame.from.length; run++) {
+      for (int position = frame.from[run]; position < frame.to[run]; position++) {
+        if (!counts.isNull(position) && counts.integer(position) != 0) {
+          value.copy(position, array);
+        }
+      }
+    }
+    batchBytes =
+        (out.size == 0 ? 0 : batchBytes)
+            + (long) BYTES_PER_ELEMENT * frame.size()
+            + (array instanceof BytesVector texts ? texts.used : 0);
+    if (array.size == 0) {
+      out.addNull();
+    } else {
+      ((ObjectVector) out).add(array);
+    }
+  }
+
+  @Override
+  public long resultBytes(Vector out) {
+    return batchBytes;
+  }
+
+  @Override
+  public long sizeBytes() {
+    return batchBytes;
+  }
+}
