@@ -13,6 +13,7 @@ compared with, or once two of the family's texts have differed in it.
 | **Lift what varies.** | A family is planned at most once more for each of its constants. Constants that never change are as good as before. |
 
 Constants in `GROUP BY`, `ORDER BY`, `DISTINCT ON` and row counts stay unless they are compared with, because there a parameter would silently mean something else than a position.
+In a query with `OVER`, whole numbers up to 100 stay too and nothing is lifted before it varies, since only a constant can limit a ranking.
 Anywhere else a parameter means the same or does not bind, and then the text runs as written. The test that compares with PostgreSQL runs each of its queries with all constants lifted too.
 
 One run of `bench queries --engine-cores 8 --keys 400000 --events 2000000 --seconds 2` on a quiet machine, with every answer equal to PostgreSQL's: `storefront` as plain text

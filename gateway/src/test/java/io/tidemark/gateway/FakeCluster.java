@@ -65,6 +65,10 @@ final class FakeCluster implements Cluster {
   final AtomicReference<CompletableFuture<Runnable>> interceptor = new AtomicReference<>();
 
   volatile boolean shardsSilent;
+
+  /** Once this is set, {@code notes} keeps its rows in it. */
+  volatile @Nullable HeapShard stored;
+
   volatile CompletableFuture<Void> changeOutcome = CompletableFuture.completedFuture(null);
 
   @Override
@@ -137,7 +141,7 @@ final class FakeCluster implements Cluster {
   public CompletableFuture<byte[]> write(byte[] request) {
     writes.add(request);
     return changeOutcome.thenApply(
-        _ -> Requests.create().write(request, catalog, new HeapShard(), (_, _) -> {}));
+        _ -> Requests.create().write(request, catalog, shard(), (_, _) -> {}));
   }
 
   @Override
@@ -145,6 +149,10 @@ final class FakeCluster implements Cluster {
     CompletableFuture<Void> wait = new CompletableFuture<>();
     offsetWaits.add(wait);
     return wait;
+  }
+
+  private HeapShard shard() {
+    return Objects.requireNonNullElseGet(stored, HeapShard::new);
   }
 
   private final class Epoch implements Snapshot {
@@ -210,7 +218,7 @@ final class FakeCluster implements Cluster {
 
     @Override
     public ShardReader local(int shard) {
-      return shardsSilent ? null : new HeapShard();
+      return shardsSilent ? null : shard();
     }
 
     @Override

@@ -2,11 +2,13 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.plan.Catalog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -130,6 +132,46 @@ class ShortPathTest extends GatewayFixture {
     }
     Thread.sleep(400);
     assertThat(client.value("SELECT 1")).isEqualTo("1");
+  }
+
+  @Test
+  void lookUpsThatRunTogetherEachGetTheirOwnAnswer() throws Exception {
+    cluster.stored = new HeapShard();
+    client.query(
+        "INSERT INTO notes SELECT n, n || repeat('x', CASE n WHEN 13 THEN 40000 ELSE n END) FROM generate_series(1, 50) n");
+    List<BiFunction<WireClient, String, WireClient>> exchanges =
+        List.of(
+            (c, key) -> c.message('Q', "SELECT label FROM notes WHERE n = " + key),
+            (c, key) -> c.message('Q', "SELECT n FROM notes WHERE n IN (2, 3, %s)".formatted(key)),
+            (c, key) -> c.run("SELECT 60 / (n - 6) FROM notes WHERE n = " + key).message('S'),
+            (c, key) -> c.bind("", "one", key).message('D', 'P', "").execute("", 0).message('S'),
+            (c, key) -> c.bind("", "one", key).execute("", 1).message('S'));
+    List<WireClient> crowd = new ArrayList<>();
+    client.parse("one", "SELECT label, n FROM notes WHERE n = $1").sync();
+    while (crowd.size() < 70) {
+      crowd.add(connect());
+      crowd.getLast().parse("one", "SELECT label, n FROM notes WHERE n = $1").sync();
+    }
+    for (int round = 0; round < 2 * exchanges.size(); round++) {
+      List<List<String>> expected = new ArrayList<>();
+      for (int i = 0; i < crowd.size(); i++) {
+        var exchange = exchanges.get((round + i / 20) % exchanges.size());
+        expected.add(exchange.apply(client.message('H'), "" + i).untilReady());
+      }
+      for (int i = 0; i < crowd.size(); i++) {
+        var _ = exchanges.get((round + i / 20) % exchanges.size()).apply(crowd.get(i), "" + i);
+      }
+      for (WireClient each : crowd) {
+        each.send();
+      }
+      for (int i = 0; i < crowd.size(); i++) {
+        assertThat(crowd.get(i).untilReady()).isEqualTo(expected.get(i));
+      }
+    }
+    assertThat(client.value("SELECT label FROM notes WHERE n = 2")).isEqualTo("2xx");
+    for (WireClient each : crowd) {
+      each.close();
+    }
   }
 
   private Runnable sendUnconfirmed(String sql) throws IOException {

@@ -17,8 +17,10 @@ public record Fingerprint(Template template, List<String> values) {
   /** One SELECT with parameters. A lifted string has the type UNKNOWN, as its literal had. */
   public record Template(String sql, List<SqlType> parameterTypes) {}
 
-  /** Lifts the constants that a query compares with, if it has {@link Literals}. */
+  /** Lifts the constants that a query compares with, if it has {@link Literals} and no OVER. */
   public static Optional<Fingerprint> of(String sql) {
-    return Literals.of(sql).map(literals -> literals.lift(literals.compared()));
+    return Literals.of(sql)
+        .filter(literals -> !literals.isWindowed())
+        .map(literals -> literals.lift(literals.compared()));
   }
 }

@@ -27,6 +27,7 @@ final class LiteralLifter {
   /** With a minus these have a narrower type than without. */
   private static final List<String> LEAST_INTEGERS = List.of("2147483648", "9223372036854775808");
 
+  private static final int USUAL_PLACES = 100;
   private static final int NONE = -1;
 
   private final String sql;
@@ -48,16 +49,23 @@ final class LiteralLifter {
     if (!lexer.is("select") && !lexer.is("with") && !lexer.is("subscribe")) {
       return Optional.empty();
     }
+    boolean windowed = false;
     while (lexer.kind() != Lexer.Kind.END && !lexer.is(";")) {
-      // A constant that is compared with a row's place becomes the ranking's limit.
-      if (lexer.kind() == Lexer.Kind.PARAMETER || lexer.is("over")) {
+      if (lexer.kind() == Lexer.Kind.PARAMETER) {
         return Optional.empty();
       }
+      windowed |= lexer.is("over");
       step();
+    }
+    if (windowed) {
+      // A constant that is compared with a row's place becomes the ranking's limit.
+      found.removeIf(literal ->
+          literal.type().equals(SqlType.INTEGER)
+              && Integer.parseInt(literal.value()) <= USUAL_PLACES);
     }
     int end = lexer.start();
     return lexer.next() == Lexer.Kind.END
-        ? Optional.of(new Literals(sql.substring(0, end), found))
+        ? Optional.of(new Literals(sql.substring(0, end), found, windowed))
         : Optional.empty();
   }
 

@@ -17,6 +17,7 @@ public final class Literals {
 
   private final String sql;
   private final List<Literal> literals;
+  private final boolean windowed;
 
   /**
    * One constant and its place in the text.
@@ -32,12 +33,13 @@ public final class Literals {
       @Nullable String typeName,
       boolean compared) {}
 
-  Literals(String sql, List<Literal> literals) {
+  Literals(String sql, List<Literal> literals, boolean windowed) {
     this.sql = sql;
+    this.windowed = windowed;
     this.literals = literals;
   }
 
-  /** Returns nothing unless the text is one short SELECT without parameters or OVER. */
+  /** Returns nothing unless the text is one short SELECT without parameters. */
   public static Optional<Literals> of(String sql) {
     if (sql.length() > MAX_LENGTH) {
       return Optional.empty();
@@ -50,10 +52,17 @@ public final class Literals {
     }
   }
 
-  /** Returns the positions of those that something is compared with, which are likely to vary. */
+  boolean isWindowed() {
+    return windowed;
+  }
+
+  /**
+   * Returns the positions of those that something is compared with, which are likely to vary. With
+   * OVER there are none, since any of them may limit a ranking.
+   */
   public BitSet compared() {
     BitSet compared = new BitSet();
-    for (int i = 0; i < literals.size(); i++) {
+    for (int i = 0; !windowed && i < literals.size(); i++) {
       compared.set(i, literals.get(i).compared);
     }
     return compared;

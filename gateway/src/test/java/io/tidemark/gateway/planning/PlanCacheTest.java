@@ -9,6 +9,17 @@ class PlanCacheTest {
   private final PlanCache cache = new PlanCache(Runnable::run);
 
   @Test
+  void theLimitOfARankingStaysWhileItsKeyVaries() {
+    String ranked =
+        "SELECT * FROM (SELECT rank() OVER (ORDER BY a) FROM t WHERE b = %d) r WHERE rank <= %d";
+    cache.parse(ranked.formatted(1700, 3), List.of());
+    cache.parse(ranked.formatted(1700, 5), List.of());
+
+    assertThat(cache.parse(ranked.formatted(1800, 5), List.of()).constants())
+        .containsExactly("1800");
+  }
+
+  @Test
   void aConstantBecomesAParameterOnceItVaries() {
     List<SqlText> texts =
         List.of(17, 18, 19, 17).stream()
