@@ -57,6 +57,16 @@ The restart's tables were 17 s behind before the kill already, and the lag was f
 **41 s** against a target of 50 ms. Latency counts from when a query was due, so what a gateway cannot answer now waits in the client, where
 it used to be refused and forgotten. That target can be met only by gateways that can answer the whole spike.
 
+Two later runs had 8 cores of a busy machine (a random read of 1 GiB in 530 to 670 ns), 1.5 million generated events and 40,000 queries a second over 8,000 connections,
+which kept 6 to 7 cores busy. Clients retried after 50 ms, and every answer was right.
+
+| scenario | refusals | fresh again after | answered in the worst 5 s |
+| --- | --- | --- | --- |
+| `pause` | 102, as the pause ended | 16 s | 39,852 |
+| `restart` | 6,275, none after the nodes were ready | **43 s**, against 30 | 39,771 |
+
+The restart took the nodes away for 27 s. They then ran cold code, and for 25 s also answered the clients' backlog at up to 93,000 queries a second, which goes before the events.
+
 ### Why the spike's excess is not refused
 
 The spike's target is that answered queries keep a p99 of 50 ms while the rest get `53000`. A refusal costs a receive and a send, which is about 21 of a query's 31 µs.

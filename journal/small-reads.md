@@ -124,3 +124,25 @@ so that their cache misses overlap.
 A view with one key column is a hash table, so a range of it was a scan. Giving such tables an order would cost every new key of the main job. If the key is a whole number or a date
 and the range spans at most 10,000 values, each value is now looked up, which is decided anew in each run. Wider ranges, and ranges of texts or times, still scan, and need an index.
 The limit is arithmetic and was not tuned.
+
+## What limits 64 clients
+
+`bench queries --engine-cores 8 --keys 400000 --events 2000000 --clients 64 --seconds 2`, once, on a busy machine. Every answer agreed with PostgreSQL's. The figures are ratios to its rate.
+
+| | prepared | plain text | prepared, for each CPU second |
+| --- | --- | --- | --- |
+| price_check | 0.97 | 0.87 | 1.43 |
+| basket_check | 1.14 | 1.36 | 1.85 |
+| country_chart | 1.11 | 1.00 | 2.19 |
+| storefront_group | 0.79 | 0.98 | 1.53 |
+| text_prefix | 0.58 | 1.03 | 1.13 |
+| small_filter | 0.94 | 0.80 | 1.48 |
+| deep_page | 0.49 | 0.58 | 0.77 |
+| index_range | 0.66 | 0.82 | 1.07 |
+
+In each case the nodes used about four of the eight cores, because each has one loop. With 192 clients on a quiet machine, price_check reached 2.6 times PostgreSQL's rate for each CPU second.
+
+The same limit shows beside the main job. With 1.2 million events, 50,000 queries and 8,000 dashboards' queries a second on the busy machine, the three loops were full and never worked off the
+cold start's backlog. By the profile the dashboards took about 0.9 cores, and about half of that was seeks in a band's shards, one after the other. A second loop on each node
+would lift the limit, and costs the main job's queries [13% more CPU](short-path.md#joint-runs-and-the-length-of-the-beat). It is not the default for that reason. Moving connections to a second loop only while the first
+is full would get both, and is not built.
