@@ -1,5 +1,6 @@
 package io.tidemark.connectors;
 
+import io.tidemark.plan.WantedColumns;
 import io.tidemark.plan.Relation;
 import java.util.BitSet;
 
@@ -14,4 +15,9 @@ public interface Connectors {
    * @param columns those to decode. Which events are rejected does not depend on it.
    */
   SourceReader reader(Relation.Source source, BitSet columns);
+
+  /** Opens a reader that also decodes paths. Connectors whose sources can have jsonb override it. */
+  default SourceReader reader(Relation.Source source, WantedColumns wanted) {
+    return reader(source, wanted.columns());
+  }
 }

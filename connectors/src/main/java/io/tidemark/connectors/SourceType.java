@@ -1,5 +1,6 @@
 package io.tidemark.connectors;
 
+import io.tidemark.plan.WantedColumns;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import java.util.BitSet;
@@ -8,7 +9,7 @@ import java.util.BitSet;
 public interface SourceType {
   SourceMonitor monitor(Surroundings surroundings);
 
-  SourceReader reader(Surroundings surroundings, BitSet columns);
+  SourceReader reader(Surroundings surroundings, WantedColumns wanted);
 
   /** What a node's sources share. */
   interface Surroundings {

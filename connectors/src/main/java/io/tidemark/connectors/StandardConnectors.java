@@ -1,5 +1,6 @@
 package io.tidemark.connectors;
 
+import io.tidemark.plan.WantedColumns;
 import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.connectors.marketplace.MarketplaceSource;
 import io.tidemark.plan.Relation;
@@ -40,7 +41,12 @@ public final class StandardConnectors implements Connectors {
 
   @Override
   public SourceReader reader(Relation.Source source, BitSet columns) {
-    return typeOf(source).reader(surroundings, columns);
+    return reader(source, new WantedColumns(columns));
+  }
+
+  @Override
+  public SourceReader reader(Relation.Source source, WantedColumns wanted) {
+    return typeOf(source).reader(surroundings, wanted);
   }
 
   private static SourceType typeOf(Relation.Source source) {

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import io.tidemark.plan.WantedColumns;
 import io.tidemark.dataflow.graph.Schedule;
 import io.tidemark.dataflow.lane.Lane;
 import io.tidemark.dataflow.lane.TaskIndex;
@@ -59,9 +60,9 @@ public final class DataflowPlan {
     return schedule.lastStage();
   }
 
-  /** Returns the columns of a source that some view reads. */
-  public BitSet columnsRead(RelationId source) {
-    return schedule.columnsRead(source);
+  /** Returns what views read of a source's events. */
+  public WantedColumns wanted(RelationId source) {
+    return schedule.wanted(source);
   }
 
   /**

@@ -280,7 +280,7 @@ final class Engine {
       Events events = history.get(i);
       Batch batch = Rows.toBatch(catalog.get(events.source()).types(), events.rows(), null);
       Dataflow lane = anyLane();
-      BitSet read = plan.columnsRead(events.source());
+      BitSet read = plan.wanted(events.source()).columns();
       IntStream.range(0, batch.columns().length)
           .filter(c -> !read.get(c))
           .forEach(c -> batch.column(c).clear());

@@ -1,5 +1,7 @@
 package io.tidemark.bench.load;
 
+import java.util.regex.Pattern;
+import java.util.List;
 import io.tidemark.connectors.marketplace.Event;
 import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.connectors.marketplace.Field;
@@ -19,6 +21,15 @@ public final class EventJson {
   private static final Set<Field.Form> NUMBERS =
       Set.of(Field.Form.NUMBER, Field.Form.LARGE_NUMBER, Field.Form.CENTS);
 
+  private static final Pattern SLOT = Pattern.compile("\\$(\\w+)");
+
+  /** The ways to write an event. */
+  public enum Style {
+    FLAT,
+    UNTIDY,
+    NESTED
+  }
+
   private final Marketplace marketplace;
   private final EventStream stream;
   private final Field[] fields;
@@ -26,6 +37,11 @@ public final class EventJson {
   private final byte[][] names;
   private final byte[][] capitalNames;
   private final byte[][][] words;
+
+  /** The texts around the values of a nested event, and the field of each value. */
+  private final byte[][] nestedTexts;
+
+  private final int[] nestedFields;
   private final Event event = new Event();
   private final byte[] out = new byte[512];
   private int length;
@@ -41,6 +57,36 @@ public final class EventJson {
     names = Stream.of(fields).map(field -> ascii(field.sqlName())).toArray(byte[][]::new);
     capitalNames = Stream.of(fields).map(field -> ascii(field.name())).toArray(byte[][]::new);
     words = Stream.of(fields).map(Field::words).toArray(byte[][][]::new);
+    String template = nestedTemplate(stream).replace('\'', '"');
+    nestedTexts = Stream.of(SLOT.split(template, -1)).map(EventJson::ascii).toArray(byte[][]::new);
+    List<String> sqlNames = Stream.of(fields).map(Field::sqlName).toList();
+    nestedFields =
+        SLOT.matcher(template).results().mapToInt(slot -> sqlNames.indexOf(slot.group(1))).toArray();
+  }
+
+  /** Returns the form that nested-sources.sql reads. */
+  private static String nestedTemplate(EventStream stream) {
+    return switch (stream) {
+      case ORDERS ->
+          "{'order_id':$order_id,'ts':$ts,'kind':$kind,"
+              + "'buyer':{'id':$buyer_id,'address':{'country':$country}},"
+              + "'line':{'item':{'id':$item_id,'seller_id':$seller_id},"
+              + "'quantity':$quantity,'unit_price':$unit_price}}";
+      case CARTS ->
+          "{'ts':$ts,'session':{'id':$session_id,'buyer_id':$buyer_id},"
+              + "'change':{'action':$action,'item':{'id':$item_id},'quantity':$quantity}}";
+      case STOCK_MOVES ->
+          "{'move':{'ts':$ts,'item':{'id':$item_id,'seller_id':$seller_id},"
+              + "'warehouse_id':$warehouse_id,'delta':$delta}}";
+    };
+  }
+
+  public byte[] at(int partition, long offset, Style style) {
+    return switch (style) {
+      case FLAT -> at(partition, offset);
+      case UNTIDY -> untidyAt(partition, offset);
+      case NESTED -> nestedAt(partition, offset);
+    };
   }
 
   public byte[] at(int partition, long offset) {
@@ -85,6 +131,16 @@ public final class EventJson {
         put(' ');
       }
     }
+    return Arrays.copyOf(out, length);
+  }
+
+  private byte[] nestedAt(int partition, long offset) {
+    marketplace.generate(stream, partition, offset, event);
+    length = 0;
+    for (int i = 0; i < nestedFields.length; i++) {
+      put(nestedTexts[i]).putValue(nestedFields[i]);
+    }
+    put(nestedTexts[nestedFields.length]);
     return Arrays.copyOf(out, length);
   }
 

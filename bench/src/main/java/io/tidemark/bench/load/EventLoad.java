@@ -38,13 +38,13 @@ public final class EventLoad implements EventSupply {
 
   private final Marketplace marketplace;
   private final Schedule schedule;
-  private final boolean untidy;
+  private final EventJson.Style style;
   private final List<Writer> writers = new ArrayList<>();
   private volatile long endMillis = Long.MAX_VALUE;
   private volatile @Nullable Throwable failure;
 
-  private EventLoad(Marketplace marketplace, boolean untidy) {
-    this.untidy = untidy;
+  private EventLoad(Marketplace marketplace, EventJson.Style style) {
+    this.style = style;
     this.marketplace = marketplace;
     schedule = marketplace.schedule();
   }
@@ -100,12 +100,12 @@ public final class EventLoad implements EventSupply {
 
   /** Starts with the schedule's first event, at full speed for as long as events are overdue. */
   public static EventLoad start(Marketplace marketplace, String brokers) {
-    return start(marketplace, brokers, false);
+    return start(marketplace, brokers, EventJson.Style.FLAT);
   }
 
-  /** Starts to write events that may be {@linkplain EventJson#untidyAt untidy}. */
-  public static EventLoad start(Marketplace marketplace, String brokers, boolean untidy) {
-    EventLoad load = new EventLoad(marketplace, untidy);
+  /** Starts to write events in any style. */
+  public static EventLoad start(Marketplace marketplace, String brokers, EventJson.Style style) {
+    EventLoad load = new EventLoad(marketplace, style);
     Schedule schedule = marketplace.schedule();
     long wanted = Math.ceilDiv(schedule.rate(), EVENTS_PER_THREAD_SECOND) + 1;
     int threads = Math.clamp(wanted, 1, schedule.partitions());
@@ -200,7 +200,7 @@ public final class EventLoad implements EventSupply {
       long end = schedule.endOffset(stream, partition, untilMillis);
       for (long at = schedule.endOffset(stream, partition, writtenMillis); at < end; at++) {
         long dueMillis = schedule.dueMillis(stream, partition, at);
-        byte[] value = untidy ? events.untidyAt(partition, at) : events.at(partition, at);
+        byte[] value = events.at(partition, at, style);
         var _ =
             producer.send(
                 new ProducerRecord<>(topic, partition, dueMillis, null, value),

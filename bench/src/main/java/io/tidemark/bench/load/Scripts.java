@@ -27,6 +27,16 @@ public final class Scripts {
     return of(MARROWGATE + "sources.sql", brokers);
   }
 
+  /** Returns the sources of nested events, and the plain views that flatten them. */
+  public static List<String> nestedSources(String brokers) {
+    return of(MARROWGATE + "nested-sources.sql", brokers);
+  }
+
+  /** Returns a view that reads those plain views in place of the sources. */
+  public static String overNestedSources(String view) {
+    return view.replaceAll("\\b(FROM|JOIN) (orders|carts|stock_moves)\\b", "$1 flat_$2");
+  }
+
   /** Returns the statements of a file in the checkout, with {@code :'brokers'} filled in. */
   public static List<String> of(String file, String brokers) {
     return statements(read(file).replace(":'brokers'", "'" + brokers + "'"));

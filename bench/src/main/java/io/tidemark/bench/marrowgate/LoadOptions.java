@@ -1,5 +1,6 @@
 package io.tidemark.bench.marrowgate;
 
+import io.tidemark.bench.load.EventJson;
 import io.tidemark.bench.load.Clients;
 import io.tidemark.bench.load.Scripts;
 import io.tidemark.connectors.marketplace.Marketplace;
@@ -97,6 +98,9 @@ final class LoadOptions {
       description = "Varies the JSON's field order, spaces, quotes, case and unknown fields.")
   boolean untidy;
 
+  @Option(names = "--nested", description = "Nests the events' fields, which views read as jsonb.")
+  boolean nested;
+
   @Option(
       names = "--start",
       paramLabel = "INSTANT",
@@ -120,7 +124,19 @@ final class LoadOptions {
   }
 
   List<String> views() {
-    return Scripts.views(dashboards != null);
+    List<String> views = Scripts.views(dashboards != null);
+    return nested ? views.stream().map(Scripts::overNestedSources).toList() : views;
+  }
+
+  List<String> sources(String brokers) {
+    return nested ? Scripts.nestedSources(brokers) : Scripts.sources(brokers);
+  }
+
+  EventJson.Style style() {
+    if (nested) {
+      return EventJson.Style.NESTED;
+    }
+    return untidy ? EventJson.Style.UNTIDY : EventJson.Style.FLAT;
   }
 
   Clients clients() {

@@ -35,6 +35,7 @@ public final class MainJob {
                 where.engineCores)
             .allMatch(value -> value >= 0),
         "no count or duration may be negative");
+    require(!load.nested || !load.untidy, "--nested and --untidy exclude each other");
     require(!load.generator || load.backlog == 0, "--backlog needs Kafka");
     require(load.start == null || load.backlog == 0, "--start and --backlog exclude each other");
     require(

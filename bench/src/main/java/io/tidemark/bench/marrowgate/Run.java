@@ -1,5 +1,6 @@
 package io.tidemark.bench.marrowgate;
 
+import io.tidemark.bench.load.EventJson;
 import io.tidemark.bench.check.Checker;
 import io.tidemark.bench.check.HeldEpoch;
 import io.tidemark.bench.check.Verdict;
@@ -70,7 +71,7 @@ final class Run {
   Outcome call() throws SQLException, InterruptedException {
     gateways = testbed.gateways();
     if (!options.generator && !options.beside) {
-      execute(Scripts.sources(testbed.brokers()));
+      execute(options.sources(testbed.brokers()));
       if (options.backlog == 0) {
         execute(options.views());
       }
@@ -111,10 +112,10 @@ final class Run {
     if (!options.generator) {
       return testbed
           .cpus()
-          .behindQueries(() -> EventLoad.start(marketplace, testbed.brokers(), options.untidy));
+          .behindQueries(() -> EventLoad.start(marketplace, testbed.brokers(), options.style()));
     }
-    if (options.hotPartition || options.untidy) {
-      throw new IllegalArgumentException("--hot-partition and --untidy need Kafka");
+    if (options.hotPartition || options.style() != EventJson.Style.FLAT) {
+      throw new IllegalArgumentException("--hot-partition, --untidy and --nested need Kafka");
     }
     execute(Scripts.generatedSources(options.seed, marketplace));
     // Otherwise each view would first have to catch up, which at some rates it never does.

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.avro;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -64,9 +65,14 @@ public final class AvroToJson {
 
   public AvroToJson(List<Column> columns) {
     for (Column column : columns) {
-      this.columns.put(column.name(), column.type().kind());
-      columnsIgnoringCase.putIfAbsent(column.name(), column.type().kind());
+      this.columns.put(column.name(), kindOf(column.type()));
+      columnsIgnoringCase.putIfAbsent(column.name(), kindOf(column.type()));
     }
+  }
+
+  /** An array's elements are spelled as a column of their type would be. */
+  private static Kind kindOf(SqlType column) {
+    return Objects.requireNonNullElse(column.element(), column).kind();
   }
 
   public int size() {
@@ -99,7 +105,7 @@ public final class AvroToJson {
       throws UnreadableAvro {
     ByteBuffer in = ByteBuffer.wrap(bytes, start, end - start).order(ByteOrder.LITTLE_ENDIAN);
     try {
-      write(schema, in, 0, whole == null ? Kind.UNKNOWN : whole.kind(), true);
+      write(schema, in, 0, whole == null ? Kind.UNKNOWN : kindOf(whole), true);
       check(!in.hasRemaining(), "bytes follow its end");
       json.flush();
     } catch (BufferUnderflowException
@@ -140,7 +146,7 @@ public final class AvroToJson {
       case RECORD -> writeRecord(schema, in, depth, isRow);
       case ARRAY -> {
         json.writeStartArray();
-        forEachItem(in, () -> write(schema.getElementType(), in, depth + 1, Kind.UNKNOWN, false));
+        forEachItem(in, () -> write(schema.getElementType(), in, depth + 1, column, false));
         json.writeEndArray();
       }
       case MAP -> {

@@ -12,8 +12,13 @@ final class ColumnNames {
    * A field's column. The column is negative for a field that the source does not have.
    *
    * @param signs what the name says about an event that has it, as bits of {@link Wrappers}
+   * @param takesJson whether the column takes the value's JSON, and not its text
    */
-  record Match(int column, boolean exact, int signs) {}
+  record Match(int column, boolean exact, int signs, boolean takesJson) {
+    Match(int column, boolean exact, int signs) {
+      this(column, exact, signs, false);
+    }
+  }
 
   private final Match unknown;
   private final Map<String, Match> exact = new HashMap<>();
@@ -30,8 +35,9 @@ final class ColumnNames {
       String name = columns.get(i).name();
       boolean ofRow = !primaryKey.contains(i) || primaryKey.size() == columns.size();
       int signs = (ofRow ? Wrappers.ROW : Wrappers.ANY) | (Wrappers.signsOf(name) & Wrappers.LABEL);
-      exact.put(name, new Match(i, true, signs));
-      folded.putIfAbsent(name, new Match(i, false, signs));
+      boolean takesJson = ValueParser.takesJson(columns.get(i).type());
+      exact.put(name, new Match(i, true, signs, takesJson));
+      folded.putIfAbsent(name, new Match(i, false, signs, takesJson));
     }
     for (String name : Wrappers.NAMES) {
       if (!folded.containsKey(name)) {

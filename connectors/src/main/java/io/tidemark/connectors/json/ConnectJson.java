@@ -44,6 +44,9 @@ final class ConnectJson {
 
   private record Stored(Schema schema, SqlType column) implements Plan {}
 
+  /** An array whose elements need rewriting. */
+  private record Each(Plan element) implements Plan {}
+
   /** An object whose fields come with no schema. */
   private record Untyped() implements Plan {}
 
@@ -137,6 +140,17 @@ final class ConnectJson {
 
   private static Plan valuePlan(JsonNode field, SqlType column) {
     String name = field.path("name").asString("");
+    if (field.has("items")) {
+      Plan element = valuePlan(field.path("items"), column);
+      return element.equals(AS_IT_IS) ? AS_IT_IS : new Each(element);
+    } else if (field.has("fields") && !name.equals(SCALED_DECIMAL)) {
+      Map<String, Plan> parts = new HashMap<>();
+      for (JsonNode part : field.path("fields")) {
+        parts.put(part.path("field").asString(""), valuePlan(part, SqlType.TEXT));
+      }
+      parts.values().removeIf(AS_IT_IS::equals);
+      return new Struct(parts);
+    }
     Schema schema =
         switch (field.path("type").asString("")) {
           case "int32", "int64" -> name.isEmpty() ? null : named(Schema.Type.LONG, name);
@@ -168,6 +182,16 @@ final class ConnectJson {
       writeStored(value, stored);
       return;
     }
+    if (plan instanceof Each(Plan element)) {
+      int written = value.from;
+      for (JsonValue item : value.elements()) {
+        out.addAsItIs(value.bytes, written, item.from - written);
+        write(item, element);
+        written = item.end;
+      }
+      out.addAsItIs(value.bytes, written, value.end - written);
+      return;
+    }
     List<Member> members = value.members();
     int copied = value.from;
     for (Member member : members == null ? List.<Member>of() : members) {
@@ -188,11 +212,18 @@ final class ConnectJson {
 
   private @Nullable Plan impliedPlan(Member field) throws UnreadableEvent {
     int column = names.find(field.name()).column();
-    if (column < 0) {
-      return null;
+    return column < 0 ? null : impliedPlan(columns.get(column).type(), field.value());
+  }
+
+  private static @Nullable Plan impliedPlan(SqlType type, JsonValue value) throws UnreadableEvent {
+    if (type.element() != null) {
+      Plan element = null;
+      for (JsonValue item : value.elements()) {
+        Plan own = impliedPlan(type.element(), item);
+        element = own == null ? element : own;
+      }
+      return element == null ? null : new Each(element);
     }
-    SqlType type = columns.get(column).type();
-    JsonValue value = field.value();
     Schema schema =
         switch (type.kind()) {
           case DATE -> DAYS;

@@ -1,5 +1,10 @@
 package io.tidemark.connectors.json;
 
+import io.tidemark.types.text.TextFormat;
+import io.tidemark.types.Decimals;
+import io.tidemark.types.ObjectVector;
+import io.tidemark.types.json.JsonParser;
+import io.tidemark.types.json.Json;
 import static io.tidemark.connectors.json.Tokens.DECLINED;
 
 import io.tidemark.types.BytesVector;
@@ -15,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * such an event in the end.
  */
 sealed class FieldReader
-    permits IntegerReader, NumericReader, TextReader, TimestampReader, FieldSkipper {
+    permits IntegerReader, NumericReader, TextReader, TimestampReader, FieldSkipper, Brackets {
+  private static final int MAX_PLAIN_DIGITS = 100;
+
   final Lead lead;
   final SqlType type;
 
@@ -48,7 +55,7 @@ sealed class FieldReader
       case NUMERIC -> new NumericReader(lead, type, column);
       case TEXT, VARCHAR -> new TextReader(lead, type, column);
       case TIMESTAMP, TIMESTAMPTZ -> new TimestampReader(lead, type, column, values);
-      default -> new FieldReader(lead, type, column);
+      default -> new FieldReader(lead, type, column, values);
     };
   }
 
@@ -81,6 +88,8 @@ sealed class FieldReader
     }
     if (lead.standsAt(events.bytes, at, end)) {
       after = readValue(events.bytes, at + lead.length, end);
+    } else if (lead.required) {
+      after = DECLINED;
     }
     if (column != null && column.size == row) {
       column.setNull(row);
@@ -94,11 +103,13 @@ sealed class FieldReader
     if (after == DECLINED || !(tokens.stringsWereAscii() || Utf8.isValid(bytes, at, after))) {
       return DECLINED;
     }
-    if (lead.column < 0 || bytes[at] == 'n') {
+    if (lead.inDocument && (!isPlain(bytes, at, after) || type.kind() == SqlType.Kind.JSONB)) {
+      return addFromDocument(bytes, at, after) ? after : DECLINED;
+    } else if (lead.column < 0 || bytes[at] == 'n') {
       return after;
     }
     boolean added;
-    if (bytes[at] != '"') {
+    if (bytes[at] != '"' || lead.takesJson) {
       added = add(bytes, at, after - at);
     } else if (!tokens.stringsHadEscapes()) {
       added = add(bytes, at + 1, after - at - 2);
@@ -109,12 +120,52 @@ sealed class FieldReader
     return added ? after : DECLINED;
   }
 
+  /** Returns whether a value is a scalar that a jsonb takes, and spells the same. */
+  private boolean isPlain(byte[] bytes, int from, int to) {
+    return switch (bytes[from]) {
+      case '{', '[' -> false;
+      case '"' -> !tokens.stringsHadEscapes();
+      case 't', 'f', 'n' -> true;
+      default -> {
+        boolean plain = to - from <= MAX_PLAIN_DIGITS && (bytes[from] != '-' || bytes[from + 1] != '0');
+        for (int at = from; plain && at < to; at++) {
+          plain = bytes[at] <= '9';
+        }
+        yield plain;
+      }
+    };
+  }
+
+  private boolean addFromDocument(byte[] bytes, int from, int to) {
+    try {
+      if (column == null) {
+        JsonParser.checkPart(bytes, from, to);
+        return true;
+      }
+      Json value = JsonParser.normalizePart(bytes, from, to);
+      if (type.kind() == SqlType.Kind.JSONB) {
+        ((ObjectVector) column).add(value);
+        return true;
+      }
+      byte[] text = value.text();
+      return add(text, 0, text.length);
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
   private boolean add(byte[] text, int from, int length) {
     if (column instanceof BytesVector strings && length <= sureBytes) {
       strings.add(text, from, length);
     } else if (column != null) {
       try {
-        values.parse(type, text, from, length, column);
+        if (lead.inDocument) {
+          // This stands for a cast in a view, which knows no other spellings.
+          Decimals.checkCheap(type, text, from, length);
+          TextFormat.parse(type, text, from, length, column);
+        } else {
+          values.parse(type, text, from, length, column);
+        }
       } catch (SqlException _) {
         return false;
       }

@@ -60,7 +60,7 @@ final class GeneralParser {
           continue;
         }
         int start = values.position();
-        if (encoder.reset().encode(textOf(parser, event), values, true).isError()) {
+        if (encoder.reset().encode(textOf(parser, event, match.takesJson()), values, true).isError()) {
           return "field \"" + name + "\" holds half of a surrogate pair";
         }
         texts.set(match.column(), match.exact(), start, values.position());
@@ -82,7 +82,7 @@ final class GeneralParser {
     try (JsonParser parser = open(event)) {
       boolean read =
           parser.nextToken() == JsonToken.VALUE_STRING
-              && !encoder.reset().encode(textOf(parser, event), values, true).isError();
+              && !encoder.reset().encode(textOf(parser, event, false), values, true).isError();
       texts.set(0, true, 0, values.position());
       return read && parser.nextToken() == null;
     } catch (JacksonException _) {
@@ -109,8 +109,12 @@ final class GeneralParser {
   }
 
   /** Returns a scalar's text, or the JSON of an object or array as it was written. */
-  private static CharBuffer textOf(JsonParser parser, CharBuffer event) {
-    if (!parser.currentToken().isStructStart()) {
+  private static CharBuffer textOf(JsonParser parser, CharBuffer event, boolean keepsQuotes) {
+    if (keepsQuotes && parser.currentToken() == JsonToken.VALUE_STRING) {
+      int quote = (int) parser.currentTokenLocation().getCharOffset();
+      parser.finishToken();
+      return event.slice(quote, (int) parser.currentLocation().getCharOffset() - quote);
+    } else if (!parser.currentToken().isStructStart()) {
       return CharBuffer.wrap(
           parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength());
     }

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.json;
 
+import java.util.stream.Stream;
+import io.tidemark.plan.WantedColumns;
 import io.tidemark.connectors.json.JsonValue.Member;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -32,6 +34,8 @@ public final class JsonDecoder {
     INTEGER,
     COPY,
     SKIP,
+    /** A path, which only a {@link Shape} fills. Otherwise its document is delivered. */
+    PATH,
     NONE
   }
 
@@ -59,18 +63,23 @@ public final class JsonDecoder {
     this(columns, wanted, List.of(), ValueParser.DEFAULT);
   }
 
-  /** Checks the values of all columns, but leaves those that are not wanted undefined. */
   public JsonDecoder(
       List<Column> columns, BitSet wanted, List<Integer> primaryKey, ValueParser values) {
+    this(columns, new WantedColumns(wanted), primaryKey, values);
+  }
+
+  /** Checks the values of all columns, but leaves those that are not wanted undefined. */
+  public JsonDecoder(
+      List<Column> columns, WantedColumns wanted, List<Integer> primaryKey, ValueParser values) {
     this.columns = columns;
     this.values = values;
-    types = columns.stream().map(Column::type).toArray(SqlType[]::new);
+    types = Stream.concat(columns.stream().map(Column::type), wanted.paths().stream().map(WantedColumns.Path::type)).toArray(SqlType[]::new);
     shortcuts = new Shortcut[types.length];
-    Arrays.setAll(shortcuts, i -> shortcutFor(types[i], wanted.get(i)));
+    Arrays.setAll(shortcuts, i -> i < columns.size() ? shortcutFor(types[i], wanted.columns().get(i)) : Shortcut.PATH);
     vectors = Batch.vectorsOf(List.of(types));
-    for (int column = 0; column < types.length; column++) {
+    for (int column = 0; column < columns.size(); column++) {
       String text = values.defaults().get(columns.get(column).name());
-      if (text != null && wanted.get(column)) {
+      if (text != null && wanted.columns().get(column)) {
         defaults.put(column, TextFormat.parse(types[column], text));
       }
     }
@@ -81,14 +90,10 @@ public final class JsonDecoder {
     texts = new FieldTexts(types.length);
     BitSet skipped = new BitSet();
     IntStream.range(0, types.length).forEach(i -> skipped.set(i, shortcuts[i] == Shortcut.SKIP));
-    shapes = new ShapeLearner(names, types, vectors, skipped, values);
-  }
-
-  /** Refuses columns that cannot be read from JSON. */
-  public static void check(List<Column> columns) {
-    if (columns.stream().anyMatch(column -> column.type().kind() == SqlType.Kind.ARRAY)) {
-      throw SqlException.unsupported("an array column in a JSON source");
-    }
+    Map<Integer, PathTree> documents = PathTree.byColumn(columns, wanted);
+    // A document that is not built would be taken for a missing one.
+    documents.keySet().removeAll(defaults.keySet());
+    shapes = new ShapeLearner(new ShapeDraft.Target(names, types, vectors, skipped, documents, values));
   }
 
   /** Adds the event as a row and returns null, or returns why it cannot be read. */
@@ -141,7 +146,7 @@ public final class JsonDecoder {
   /** Returns whether the bytes are one JSON string, which then is the first column's text. */
   boolean scanString(byte[] bytes, int from, int end) {
     checkedText = false;
-    return parser.parseString(bytes, from, end, texts);
+    return !ValueParser.takesJson(types[0]) && parser.parseString(bytes, from, end, texts);
   }
 
   /** Returns whether the object that was scanned last has a field of the row. */
@@ -300,7 +305,7 @@ public final class JsonDecoder {
     Vector vector = vectors[column];
     int start = texts.starts[column];
     int length = texts.ends[column] - start;
-    if (start == FieldTexts.NULL) {
+    if (start == FieldTexts.NULL || shortcut == Shortcut.PATH) {
       Vector value = defaults.isEmpty() || !texts.isMissing(column) ? null : defaults.get(column);
       if (value == null) {
         vector.addNull();

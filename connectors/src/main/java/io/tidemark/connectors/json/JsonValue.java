@@ -1,5 +1,6 @@
 package io.tidemark.connectors.json;
 
+import io.tidemark.types.json.Json;
 import static io.tidemark.connectors.json.Tokens.DECLINED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -79,6 +80,13 @@ final class JsonValue {
       members.add(new Member(name, new JsonValue(bytes, colon, at)));
     }
     return members;
+  }
+
+  /** Returns the elements of a well-formed array. Any other value has none. */
+  List<JsonValue> elements() {
+    return Json.of(bytes, from, end).elements().stream()
+        .map(element -> new JsonValue(bytes, element.from, element.to))
+        .toList();
   }
 
   /** Returns what a well-formed string holds, or any other value as it is written. */

@@ -13,6 +13,15 @@ final class Lead {
   final boolean exactName;
   final int signs;
 
+  /** Whether the column takes the value's JSON, and not its text. */
+  final boolean takesJson;
+
+  /** Whether it opens or closes an object. Without it, the leads after it would mean other fields. */
+  final boolean required;
+
+  /** Whether the value is a jsonb or lies in one. */
+  final boolean inDocument;
+
   /** The lead that came after this one's value the last time. */
   @Nullable Lead next;
 
@@ -23,6 +32,13 @@ final class Lead {
   private final int lastWordAt;
 
   Lead(byte[] text, ColumnNames.Match match) {
+    this(text, match, false, false);
+  }
+
+  Lead(byte[] text, ColumnNames.Match match, boolean required, boolean inDocument) {
+    this.required = required;
+    this.inDocument = inDocument;
+    takesJson = match.takesJson();
     this.text = text;
     length = text.length;
     column = match.column();
@@ -43,6 +59,14 @@ final class Lead {
     long differences =
         (Words.at(bytes, at) ^ firstWord) | (Words.at(bytes, at + lastWordAt) ^ lastWord);
     return (differences & firstMask) == 0
-        && (length <= 2 * Long.BYTES || Arrays.equals(text, 0, length, bytes, at, at + length));
+        && (length <= 2 * Long.BYTES || hasMiddle(bytes, at));
+  }
+
+  private boolean hasMiddle(byte[] bytes, int at) {
+    long differences = 0;
+    for (int i = Long.BYTES; i < lastWordAt; i += Long.BYTES) {
+      differences |= Words.at(bytes, at + i) ^ Words.at(text, i);
+    }
+    return differences == 0;
   }
 }

@@ -67,13 +67,13 @@ final class PredictingScanner {
       return tokens.valueEnd(bytes, at, end, 0);
     }
     byte first = bytes[at];
-    if (first == '"') {
+    if (first == '"' && !lead.takesJson) {
       int quote = tokens.closingQuote(bytes, at + 1, end);
       texts.set(lead.column, lead.exactName, at + 1, quote);
       return quote == DECLINED ? DECLINED : quote + 1;
     }
     int after =
-        first <= '9' ? Tokens.numberEnd(bytes, at, end) : tokens.valueEnd(bytes, at, end, 0);
+        (first <= '9' && first != '"') ? Tokens.numberEnd(bytes, at, end) : tokens.valueEnd(bytes, at, end, 0);
     texts.set(lead.column, lead.exactName, first == 'n' ? FieldTexts.NULL : at, after);
     return after;
   }

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * An order of fields, with their spelling and white space. It reads events that follow it a field
  * at a time: the first field of them all, then the second. Each loop then does one thing, and no
- * event waits for the one before. Any field but the first may be missing.
+ * event waits for the one before. Any field may be missing but the first, and those whose leads have brackets.
  *
  * <p>It never rejects an event. It declines what differs, is wrong or has no column, and what it
  * does read it reads as {@link GeneralParser} would.
@@ -38,7 +38,11 @@ final class Shape {
     int end = events.ends[event];
     for (int i = 0; i < fields.size() && at != Tokens.DECLINED; i++) {
       Lead lead = fields.get(i).lead;
-      if (lead.standsAt(events.bytes, at, end)) {
+      if (!lead.standsAt(events.bytes, at, end)) {
+        at = lead.required ? Tokens.DECLINED : at;
+      } else if (fields.get(i) instanceof Brackets) {
+        at += lead.length;
+      } else {
         at = tokens.unspacedValueEnd(events.bytes, at + lead.length, end);
       }
     }

@@ -1,5 +1,10 @@
 package io.tidemark.connectors.json;
 
+import io.tidemark.plan.Placeholders;
+import io.tidemark.types.InputLimit;
+import io.tidemark.types.ObjectVector;
+import io.tidemark.types.json.JsonParser;
+import io.tidemark.types.json.Json;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tidemark.types.Decimals;
@@ -23,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timestampUnit what such a count is of, or null if the source does not say
  * @param defaults by column, the text of its value in an event that lacks the field
+ * @param jsonInStrings whether a string for a json or a jsonb holds its text, as Debezium's does
  */
-public record ValueParser(@Nullable TimeUnit timestampUnit, Map<String, String> defaults) {
+public record ValueParser(@Nullable TimeUnit timestampUnit, Map<String, String> defaults, boolean jsonInStrings) {
   public static final ValueParser DEFAULT = new ValueParser(null);
 
   /** The limits keep arithmetic on a number cheap. */
@@ -36,11 +42,23 @@ public record ValueParser(@Nullable TimeUnit timestampUnit, Map<String, String> 
   private static final int NANO_DIGITS = 3;
 
   public ValueParser(@Nullable TimeUnit timestampUnit) {
-    this(timestampUnit, Map.of());
+    this(timestampUnit, Map.of(), false);
+  }
+
+  /** Returns whether {@link #parse} takes a value's JSON for this type, with a string's quotes. */
+  static boolean takesJson(SqlType type) {
+    return switch (type.kind()) {
+      case JSON, JSONB, ARRAY -> true;
+      default -> false;
+    };
   }
 
   /** Appends one value, or throws a {@link SqlException} and appends nothing. */
   void parse(SqlType type, byte[] text, int from, int length, Vector into) {
+    if (takesJson(type)) {
+      parseNested(type, text, from, length, into);
+      return;
+    }
     Decimals.checkCheap(type, text, from, length);
     SqlType.Kind kind = type.kind();
     boolean timestamp = kind == SqlType.Kind.TIMESTAMP || kind == SqlType.Kind.TIMESTAMPTZ;
@@ -60,6 +78,40 @@ public record ValueParser(@Nullable TimeUnit timestampUnit, Map<String, String> 
       }
       parseUnusual(type, text, from, length, into, e);
     }
+  }
+
+  private void parseNested(SqlType type, byte[] text, int from, int length, Vector into) {
+    SqlType element = type.element();
+    if (element == null && !jsonInStrings) {
+      TextFormat.parse(type, text, from, length, into);
+      return;
+    }
+    JsonParser.check(text, from, from + length);
+    Json value = Json.of(text, from, from + length);
+    if (element == null || value.type() != Json.Type.ARRAY) {
+      byte[] inner = value.text();
+      Decimals.checkCheap(type, inner, 0, inner.length);
+      if (Placeholders.isText(inner)) {
+        TextFormat.parse(type, text, from, length, into);
+      } else {
+        TextFormat.parse(type, inner, 0, inner.length, into);
+      }
+      return;
+    }
+    Vector array = Vector.of(element);
+    InputLimit limit = new InputLimit();
+    for (Json item : value.elements()) {
+      if (item.type() == Json.Type.NULL) {
+        array.addNull();
+      } else if (takesJson(element)) {
+        parse(element, item.bytes, item.from, item.length(), array);
+      } else {
+        byte[] own = item.text();
+        parse(element, own, 0, own.length, array);
+      }
+      limit.countLast(array);
+    }
+    ((ObjectVector) into).add(array);
   }
 
   private static void parseUnusual(

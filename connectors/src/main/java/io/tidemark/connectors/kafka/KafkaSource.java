@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.plan.WantedColumns;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
@@ -60,7 +61,7 @@ public record KafkaSource(
   }
 
   @Override
-  public SourceReader reader(Surroundings surroundings, BitSet wanted) {
+  public SourceReader reader(Surroundings surroundings, WantedColumns wanted) {
     return new KafkaReader(
         new TopicLink(this, surroundings),
         () -> format.decoder(wanted, surroundings.clock()),

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.plan.WantedColumns;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.avro.Registry;
@@ -57,7 +58,6 @@ final class RecordFormat {
     if (!format.equals("json") && !format.equals("avro")) {
       throw SqlException.unsupported("format = '" + format + "'");
     }
-    JsonDecoder.check(columns);
     this.columns = columns;
     parts = RecordColumns.parts(columns, primaryKey, options);
     fields =
@@ -75,7 +75,7 @@ final class RecordFormat {
         defaults.put(columns.get(each.column()).name(), text);
       }
     }
-    parser = new ValueParser(timestampUnit(options), defaults);
+    parser = new ValueParser(timestampUnit(options), defaults, debezium);
     keyColumnType =
         parts.keySet().stream()
             .filter(column -> parts.get(column) == RecordColumns.Part.KEY)
@@ -103,7 +103,7 @@ final class RecordFormat {
     return TimeUnit.valueOf(unit.toUpperCase(Locale.ROOT));
   }
 
-  RecordDecoder decoder(BitSet wanted, Clock clock) {
+  RecordDecoder decoder(WantedColumns wanted, Clock clock) {
     List<Column> read = fields.stream().map(columns::get).toList();
     RecordDecoder decoder = primaryKey.isEmpty() ? appending(read, wanted) : upserting(read);
     if (avroKeyColumn) {
@@ -127,10 +127,15 @@ final class RecordFormat {
         : new RecordColumns(columns, parts, style, parser, decoder);
   }
 
-  private RecordDecoder appending(List<Column> read, BitSet wanted) {
+  private RecordDecoder appending(List<Column> read, WantedColumns wanted) {
     BitSet wantedFields = new BitSet();
-    IntStream.range(0, fields.size()).forEach(i -> wantedFields.set(i, wanted.get(fields.get(i))));
-    return new RecordDecoder.Appending(new JsonDecoder(read, wantedFields, List.of(), parser));
+    IntStream.range(0, fields.size()).forEach(i -> wantedFields.set(i, wanted.columns().get(fields.get(i))));
+    List<WantedColumns.Path> paths =
+        wanted.paths().stream()
+            .map(path -> new WantedColumns.Path(fields.indexOf(path.column()), path.names(), path.type()))
+            .toList();
+    return new RecordDecoder.Appending(
+        new JsonDecoder(read, new WantedColumns(wantedFields, paths), List.of(), parser));
   }
 
   private RecordDecoder upserting(List<Column> read) {

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.marketplace;
 
+import io.tidemark.plan.WantedColumns;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
@@ -72,7 +73,8 @@ public record MarketplaceSource(
   }
 
   @Override
-  public SourceReader reader(Surroundings surroundings, BitSet columns) {
+  public SourceReader reader(Surroundings surroundings, WantedColumns read) {
+    BitSet columns = read.columns();
     return new MarketplaceReader(this, columns, surroundings.clock());
   }
 

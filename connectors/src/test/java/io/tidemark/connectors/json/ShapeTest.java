@@ -1,5 +1,6 @@
 package io.tidemark.connectors.json;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.Received;
@@ -108,12 +109,13 @@ class ShapeTest {
   @Test
   void aShapeIsLearnedWithItsOptionalFieldsAndReadsEscapes() {
     ShapeLearner learner =
-        new ShapeLearner(
+        new ShapeLearner(new ShapeDraft.Target(
             new ColumnNames(COLUMNS),
             TYPES.toArray(SqlType[]::new),
             Batch.vectorsOf(TYPES),
             new BitSet(),
-            ValueParser.DEFAULT);
+            Map.of(),
+            ValueParser.DEFAULT));
     byte[] full = bytes("{'id': 1, 'name': '\\u00e9', 'n': 2}");
     byte[] partial = bytes("{'id': 1, 'n': 2}");
     Events first = new Events().in(full);

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.graph;
 
+import io.tidemark.plan.WantedColumns;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
@@ -63,6 +64,7 @@ public final class Schedule {
   private final ViewGraphs graphs;
   private final Map<Integer, List<Task>> followers = new HashMap<>();
   private final BitSet following = new BitSet();
+  private final Map<Edge.Origin, PathPushdown> pushdowns = new HashMap<>();
   private int channelCount;
 
   public Schedule(Catalog catalog, int shardCount) {
@@ -80,6 +82,7 @@ public final class Schedule {
         .filter(relation -> !catalog.suspended().containsKey(relation.id()))
         .flatMap(graphs::maintaining)
         .forEach(graph -> add(graph, firstStage(graph, catalog)));
+    pushDownPaths();
     tasks.stream().filter(task -> !follows(task)).forEach(this::addRoutes);
     tasksByStage =
         tasks.stream()
@@ -142,12 +145,28 @@ public final class Schedule {
     return followers.getOrDefault(owner.number(), List.of());
   }
 
+  private void pushDownPaths() {
+    tasks.stream()
+        .flatMap(task -> task.node().inputs().stream())
+        .flatMap(input -> input.edges().stream())
+        .filter(edge -> edge.origin() instanceof Edge.Events)
+        .collect(
+            Collectors.groupingBy(
+                Edge::origin, Collectors.mapping(Edge::pipeline, Collectors.toList())))
+        .forEach((origin, pipelines) -> pushdowns.put(origin, new PathPushdown(pipelines)));
+  }
+
+  private Edge withPaths(Edge edge) {
+    PathPushdown pushdown = pushdowns.get(edge.origin());
+    return pushdown == null ? edge : edge.with(pushdown::rewrite);
+  }
+
   private void addRoutes(Task task) {
     int channel = task.firstChannel();
     for (Input input : task.node().inputs()) {
       for (Edge edge : input.edges()) {
         boolean direct = canStay(edge, input) && stageOf(task.view(), edge) == task.stage();
-        Route route = new Route(routes.size(), task, input, edge, channel, direct);
+        Route route = new Route(routes.size(), task, input, withPaths(edge), channel, direct);
         routes.add(route);
         producer(task.view(), edge)
             .map(from -> routesByProducer.computeIfAbsent(from.number(), _ -> new ArrayList<>()))
@@ -199,6 +218,12 @@ public final class Schedule {
     routesFrom(new Edge.Events(source))
         .forEach(route -> read.or(route.edge().pipeline().columnsRead()));
     return read;
+  }
+
+  /** Returns those columns, and the paths into them that the source's reader decodes. */
+  public WantedColumns wanted(RelationId source) {
+    PathPushdown pushdown = pushdowns.get(new Edge.Events(source));
+    return new WantedColumns(columnsRead(source), pushdown == null ? List.of() : pushdown.paths());
   }
 
   /** Returns the node whose rows an edge of a view carries, if a node makes them. */

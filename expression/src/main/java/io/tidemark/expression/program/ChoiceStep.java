@@ -1,5 +1,6 @@
 package io.tidemark.expression.program;
 
+import static java.util.Objects.requireNonNull;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
@@ -13,6 +14,10 @@ final class ChoiceStep extends Step {
 
   private final List<Branch> branches;
   private final Operand otherwise;
+
+  /** The result, unless that is the first operand of a COALESCE because it has no NULLs. */
+  private final Vector own = result;
+
   private int[] accepted = new int[0];
   private int[] remaining = new int[0];
 
@@ -24,12 +29,19 @@ final class ChoiceStep extends Step {
 
   @Override
   void run(Program program, int[] rows, int count) {
+    Branch first = count == 0 || branches.isEmpty() ? null : branches.getFirst();
+    Vector firstTest = first == null ? null : first.test().compute(program, rows, count);
+    if (first != null && first.value() == null && !requireNonNull(firstTest).hasNulls) {
+      result = firstTest;
+      return;
+    }
+    result = own;
     result.reset(program.input.size());
     accepted = atLeast(accepted, count);
     remaining = atLeast(remaining, count);
     for (int b = 0; b < branches.size() && count > 0; b++) {
       Operand value = branches.get(b).value();
-      Vector test = branches.get(b).test().compute(program, rows, count);
+      Vector test = b == 0 ? requireNonNull(firstTest) : branches.get(b).test().compute(program, rows, count);
       int taken = split(test, value == null ? null : ((LongVector) test).values, rows, count);
       if (taken > 0) {
         copy(value == null ? test : value.compute(program, accepted, taken), accepted, taken);

@@ -39,17 +39,17 @@ public final class JsonParser {
   private int at;
   private long digitsLeft;
 
-  private JsonParser(byte[] text, int from, int to, @Nullable JsonWriter out) {
+  private JsonParser(byte[] text, int from, int to, @Nullable JsonWriter out, int freeDigits) {
     this.text = text;
     this.at = from;
     this.end = to;
     this.out = out;
-    digitsLeft = FREE_DIGITS + (long) DIGITS_PER_BYTE * (to - from);
+    digitsLeft = freeDigits + (long) DIGITS_PER_BYTE * (to - from);
   }
 
   /** Fails exactly if {@link #normalize} would. */
   public static void check(byte[] text, int from, int to) {
-    new JsonParser(text, from, to, null).document();
+    new JsonParser(text, from, to, null, FREE_DIGITS).document();
   }
 
   /**
@@ -58,13 +58,27 @@ public final class JsonParser {
    * @throws SqlException if it is not JSON, is too deep, or has what text or a numeric cannot hold
    */
   public static Json normalize(byte[] text, int from, int to) {
-    JsonWriter out = new JsonWriter(to - from + (to - from) / 4 + Long.BYTES);
-    new JsonParser(text, from, to, out).document();
-    return out.toJson();
+    return normalize(text, from, to, FREE_DIGITS);
   }
 
   public static Json normalize(Json value) {
     return normalize(value.bytes, value.from, value.to);
+  }
+
+  private static Json normalize(byte[] text, int from, int to, int freeDigits) {
+    JsonWriter out = new JsonWriter(to - from + (to - from) / 4 + Long.BYTES);
+    new JsonParser(text, from, to, out, freeDigits).document();
+    return out.toJson();
+  }
+
+  /** Like {@link #check}, but so strict with exponents that any document of such parts passes. */
+  public static void checkPart(byte[] text, int from, int to) {
+    new JsonParser(text, from, to, null, 0).document();
+  }
+
+  /** Like {@link #normalize}, and as strict as {@link #checkPart}. */
+  public static Json normalizePart(byte[] text, int from, int to) {
+    return normalize(text, from, to, 0);
   }
 
   private void document() {

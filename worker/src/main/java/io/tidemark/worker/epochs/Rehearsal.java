@@ -53,7 +53,7 @@ public final class Rehearsal {
     loop.execute(() ->
         attempt(() -> {
           Program program = new Program(requireNonNull(plan.catalog()), 1, 1, () -> 0, null);
-          intake.open(plan, program.catalog(), program.plan()::columnsRead, _ -> true);
+          intake.open(plan, program.catalog(), program.plan()::wanted, _ -> true);
           step(
               program,
               new Dataflow.EpochContext(clock.wallMillis() * 1000, program.backfill(plan)));

@@ -85,7 +85,7 @@ final class SourcePump {
                 intake.open(
                     next.plan,
                     next.program.catalog(),
-                    next.program.plan()::columnsRead,
+                    next.program.plan()::wanted,
                     reader -> reader == next.duties.member());
                 intake.aimAt(lastCallNanos);
               });

@@ -1,5 +1,6 @@
 package io.tidemark.worker.sources;
 
+import io.tidemark.plan.WantedColumns;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -23,7 +24,7 @@ final class Cursor implements AutoCloseable {
   private final SortedMap<Integer, Long> positions = new TreeMap<>();
   private final SortedMap<Integer, Integer> marks = new TreeMap<>();
   private String identity = "";
-  private BitSet columns = new BitSet();
+  private WantedColumns columns = new WantedColumns(new BitSet());
   private NeededDeletes deletes = NeededDeletes.NONE;
   private @Nullable SourceReader reader;
   private boolean announces;
@@ -40,7 +41,7 @@ final class Cursor implements AutoCloseable {
    */
   synchronized void assign(
       String logIdentity,
-      BitSet columnsRead,
+      WantedColumns columnsRead,
       int[] partitions,
       long[] starts,
       int[] startMarks,

@@ -1,5 +1,6 @@
 package io.tidemark.worker.sources;
 
+import io.tidemark.plan.WantedColumns;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
@@ -56,7 +57,7 @@ public final class Intake {
   public void open(
       EpochPlan plan,
       Catalog catalog,
-      Function<RelationId, BitSet> columnsRead,
+      Function<RelationId, WantedColumns> columnsRead,
       IntPredicate isOwn) {
     boolean rewinds = plan.stamp().generation() != generation;
     generation = plan.stamp().generation();

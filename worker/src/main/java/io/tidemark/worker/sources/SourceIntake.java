@@ -1,5 +1,6 @@
 package io.tidemark.worker.sources;
 
+import io.tidemark.plan.WantedColumns;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -81,7 +82,7 @@ final class SourceIntake implements AutoCloseable {
   synchronized void open(
       EpochPlan.Feed feed,
       Catalog catalog,
-      BitSet columns,
+      WantedColumns columns,
       int[] partitions,
       boolean rewinds,
       int lanes) {

@@ -1,0 +1,19 @@
+package io.tidemark.connectors.json;
+
+import io.tidemark.types.SqlType;
+
+/** Passes the braces that close the objects inside an event's last field. */
+final class Brackets extends FieldReader {
+  Brackets(byte[] text) {
+    super(new Lead(text, new ColumnNames.Match(-1, false, 0), true, true), SqlType.TEXT, null);
+  }
+
+  @Override
+  void readEach(Events events, int[] cursors, int firstRow) {
+    byte[] bytes = events.bytes;
+    for (int event = 0; event < events.size; event++) {
+      int at = cursors[event];
+      cursors[event] = lead.standsAt(bytes, at) ? at + lead.length : bytes.length;
+    }
+  }
+}
