@@ -1,7 +1,7 @@
 package io.tidemark.connectors;
 
-import io.tidemark.plan.WantedColumns;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.WantedColumns;
 import java.util.BitSet;
 
 /** Opens sources by their options. */
@@ -16,7 +16,9 @@ public interface Connectors {
    */
   SourceReader reader(Relation.Source source, BitSet columns);
 
-  /** Opens a reader that also decodes paths. Connectors whose sources can have jsonb override it. */
+  /**
+   * Opens a reader that also decodes paths. Connectors whose sources can have jsonb override it.
+   */
   default SourceReader reader(Relation.Source source, WantedColumns wanted) {
     return reader(source, wanted.columns());
   }

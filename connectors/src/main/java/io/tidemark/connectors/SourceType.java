@@ -3,7 +3,6 @@ package io.tidemark.connectors;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
-import java.util.BitSet;
 
 /** A source whose options have been checked. Each connector has one implementation. */
 public interface SourceType {

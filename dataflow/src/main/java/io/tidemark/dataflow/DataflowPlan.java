@@ -1,6 +1,5 @@
 package io.tidemark.dataflow;
 
-import io.tidemark.plan.WantedColumns;
 import io.tidemark.dataflow.graph.Schedule;
 import io.tidemark.dataflow.lane.Lane;
 import io.tidemark.dataflow.lane.TaskIndex;
@@ -9,8 +8,8 @@ import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.RelationId;
-import java.util.BitSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -365,7 +365,8 @@ class ViewsTest {
   @Test
   void onlyTheColumnsThatViewsUseAreRead() {
     view("v", "SELECT shop, count(*) FROM sales WHERE note <> '' GROUP BY shop");
-    BitSet read = DataflowPlan.of(engine.catalog(), 8).wanted(engine.relation("sales").id()).columns();
+    BitSet read =
+        DataflowPlan.of(engine.catalog(), 8).wanted(engine.relation("sales").id()).columns();
     assertThat(read.stream()).containsExactly(0, 3);
   }
 

@@ -1,17 +1,17 @@
 package io.tidemark.plan;
 
-import java.util.stream.IntStream;
-import java.util.UUID;
-import io.tidemark.types.LongVector;
-import io.tidemark.types.ObjectVector;
-import io.tidemark.types.json.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.ObjectVector;
 import io.tidemark.types.Vector;
+import io.tidemark.types.json.Json;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The values that Debezium sends for a large one that an update has left as it was. */

@@ -7,8 +7,9 @@ import java.util.List;
 /**
  * What views read of a source's events. Each path is a further column, after the source's own.
  *
- * <p>A reader has two ways to deliver a jsonb column that has paths. It gives the document, and NULL
- * for its paths. Or it gives all their values, and NULL for the document, which it then never builds.
+ * <p>A reader has two ways to deliver a jsonb column that has paths. It gives the document, and
+ * NULL for its paths. Or it gives all their values, and NULL for the document, which it then never
+ * builds.
  */
 public record WantedColumns(BitSet columns, List<Path> paths) {
   /**

@@ -52,7 +52,7 @@ class PostgresAgreementTest {
   }
 
   static Stream<String> written() {
-    return Stream.concat(Resources.lines("agreeing.sql"), Resources.lines("nested.sql"));
+    return Stream.of("agreeing.sql", "nested.sql", "non-finite.sql").flatMap(Resources::lines);
   }
 
   static Stream<String> generated() {

@@ -31,9 +31,12 @@ public final class DecimalVector extends Vector {
   }
 
   public void set(int row, BigDecimal value) {
-    BigDecimal plain = value.scale() < 0 ? value.setScale(0) : value;
+    BigDecimal plain =
+        (value.scale() < 0 && value.scale() != NonFinite.SCALE) ? value.setScale(0) : value;
     BigInteger digits = plain.unscaledValue();
-    if (plain.scale() <= MAX_COMPACT_SCALE && digits.bitLength() < Long.SIZE) {
+    if (plain.scale() >= 0
+        && plain.scale() <= MAX_COMPACT_SCALE
+        && digits.bitLength() < Long.SIZE) {
       set(row, digits.longValue(), plain.scale());
       return;
     }
@@ -44,7 +47,25 @@ public final class DecimalVector extends Vector {
     scales[row] = WIDE;
   }
 
+  /** Returns a number, and fails for NaN and the infinities. */
   public BigDecimal get(int row) {
+    if (!isFinite(row)) {
+      throw SqlException.unsupported("this use of the numeric " + nonFinite(row));
+    }
+    return getOrStandIn(row);
+  }
+
+  public boolean isFinite(int row) {
+    return scales[row] != WIDE || wide[row].scale() != NonFinite.SCALE;
+  }
+
+  /** Returns a value that is not finite. */
+  public NonFinite nonFinite(int row) {
+    return NonFinite.of(wide[row]);
+  }
+
+  /** Returns any value, for comparing or keeping it. */
+  public BigDecimal getOrStandIn(int row) {
     return scales[row] == WIDE ? wide[row] : BigDecimal.valueOf(unscaled[row], scales[row]);
   }
 

@@ -54,7 +54,8 @@ public final class Decimals {
 
   /** Rounds one row to the type's declared scale, if it has one, and checks its precision. */
   public static void enforce(SqlType type, DecimalVector vector, int row) {
-    if (type.precision() == SqlType.ANY) {
+    if (type.precision() == SqlType.ANY
+        || (!vector.isFinite(row) && vector.nonFinite(row) == NonFinite.NAN)) {
       return;
     }
     int scale = Math.max(type.scale(), 0);
@@ -67,7 +68,7 @@ public final class Decimals {
         return;
       }
     }
-    vector.set(row, rounded(type, vector.get(row)));
+    vector.set(row, rounded(type, vector.getOrStandIn(row)));
   }
 
   /**

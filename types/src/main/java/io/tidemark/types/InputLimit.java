@@ -17,7 +17,7 @@ public final class InputLimit {
     if (vector instanceof DecimalVector numbers
         && !numbers.isNull(row)
         && numbers.scales[row] == DecimalVector.WIDE) {
-      wideBytes += numbers.get(row).unscaledValue().bitLength() / Byte.SIZE;
+      wideBytes += numbers.getOrStandIn(row).unscaledValue().bitLength() / Byte.SIZE;
     }
     if (++values > MAX_VALUES || wideBytes > MAX_WIDE_BYTES) {
       throw new SqlException(

@@ -13,11 +13,26 @@ public final class Timestamps {
   /** The length of a month wherever an interval's parts must be weighed against each other. */
   public static final int DAYS_PER_MONTH = 30;
 
+  /**
+   * The date or timestamp {@code infinity}, whose negation is {@code -infinity}. It leaves room for
+   * the next value, by which a strict bound is written.
+   */
+  public static final long INFINITY = Long.MAX_VALUE - 1;
+
   private static final long FIRST_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
   private static final long LAST_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
   private static final long LAST_TIMESTAMP_DAY = LocalDate.of(294_246, 12, 31).toEpochDay();
 
   private Timestamps() {}
+
+  public static boolean isFinite(long dateOrTimestamp) {
+    return Math.abs(dateOrTimestamp) != INFINITY;
+  }
+
+  /** Returns the infinity with this sign. */
+  public static long infinity(long sign) {
+    return sign < 0 ? -INFINITY : INFINITY;
+  }
 
   /** Returns the day if it is a valid date. */
   public static long date(long day) {

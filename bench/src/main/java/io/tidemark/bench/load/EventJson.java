@@ -1,7 +1,5 @@
 package io.tidemark.bench.load;
 
-import java.util.regex.Pattern;
-import java.util.List;
 import io.tidemark.connectors.marketplace.Event;
 import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.connectors.marketplace.Field;
@@ -9,8 +7,10 @@ import io.tidemark.connectors.marketplace.Marketplace;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Writes one stream's events as JSON. It belongs to one thread. */
@@ -61,7 +61,10 @@ public final class EventJson {
     nestedTexts = Stream.of(SLOT.split(template, -1)).map(EventJson::ascii).toArray(byte[][]::new);
     List<String> sqlNames = Stream.of(fields).map(Field::sqlName).toList();
     nestedFields =
-        SLOT.matcher(template).results().mapToInt(slot -> sqlNames.indexOf(slot.group(1))).toArray();
+        SLOT.matcher(template)
+            .results()
+            .mapToInt(slot -> sqlNames.indexOf(slot.group(1)))
+            .toArray();
   }
 
   /** Returns the form that nested-sources.sql reads. */

@@ -1,7 +1,7 @@
 package io.tidemark.bench.marrowgate;
 
-import io.tidemark.bench.load.EventJson;
 import io.tidemark.bench.load.Clients;
+import io.tidemark.bench.load.EventJson;
 import io.tidemark.bench.load.Scripts;
 import io.tidemark.connectors.marketplace.Marketplace;
 import java.security.SecureRandom;

@@ -1,9 +1,9 @@
 package io.tidemark.bench.marrowgate;
 
-import io.tidemark.bench.load.EventJson;
 import io.tidemark.bench.check.Checker;
 import io.tidemark.bench.check.HeldEpoch;
 import io.tidemark.bench.check.Verdict;
+import io.tidemark.bench.load.EventJson;
 import io.tidemark.bench.load.EventLoad;
 import io.tidemark.bench.load.EventSupply;
 import io.tidemark.bench.load.ForeignEvents;

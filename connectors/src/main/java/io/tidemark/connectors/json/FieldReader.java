@@ -1,16 +1,16 @@
 package io.tidemark.connectors.json;
 
-import io.tidemark.types.text.TextFormat;
-import io.tidemark.types.Decimals;
-import io.tidemark.types.ObjectVector;
-import io.tidemark.types.json.JsonParser;
-import io.tidemark.types.json.Json;
 import static io.tidemark.connectors.json.Tokens.DECLINED;
 
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.Decimals;
+import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import io.tidemark.types.json.Json;
+import io.tidemark.types.json.JsonParser;
+import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.text.Utf8;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +127,8 @@ sealed class FieldReader
       case '"' -> !tokens.stringsHadEscapes();
       case 't', 'f', 'n' -> true;
       default -> {
-        boolean plain = to - from <= MAX_PLAIN_DIGITS && (bytes[from] != '-' || bytes[from + 1] != '0');
+        boolean plain =
+            to - from <= MAX_PLAIN_DIGITS && (bytes[from] != '-' || bytes[from + 1] != '0');
         for (int at = from; plain && at < to; at++) {
           plain = bytes[at] <= '9';
         }

@@ -60,7 +60,10 @@ final class GeneralParser {
           continue;
         }
         int start = values.position();
-        if (encoder.reset().encode(textOf(parser, event, match.takesJson()), values, true).isError()) {
+        if (encoder
+            .reset()
+            .encode(textOf(parser, event, match.takesJson()), values, true)
+            .isError()) {
           return "field \"" + name + "\" holds half of a surrogate pair";
         }
         texts.set(match.column(), match.exact(), start, values.position());

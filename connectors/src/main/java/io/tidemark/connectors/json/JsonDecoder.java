@@ -1,8 +1,7 @@
 package io.tidemark.connectors.json;
 
-import java.util.stream.Stream;
-import io.tidemark.plan.WantedColumns;
 import io.tidemark.connectors.json.JsonValue.Member;
+import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects JSON events as rows. An event is added whole or not at all. */
@@ -73,9 +73,15 @@ public final class JsonDecoder {
       List<Column> columns, WantedColumns wanted, List<Integer> primaryKey, ValueParser values) {
     this.columns = columns;
     this.values = values;
-    types = Stream.concat(columns.stream().map(Column::type), wanted.paths().stream().map(WantedColumns.Path::type)).toArray(SqlType[]::new);
+    types =
+        Stream.concat(
+                columns.stream().map(Column::type),
+                wanted.paths().stream().map(WantedColumns.Path::type))
+            .toArray(SqlType[]::new);
     shortcuts = new Shortcut[types.length];
-    Arrays.setAll(shortcuts, i -> i < columns.size() ? shortcutFor(types[i], wanted.columns().get(i)) : Shortcut.PATH);
+    Arrays.setAll(
+        shortcuts,
+        i -> i < columns.size() ? shortcutFor(types[i], wanted.columns().get(i)) : Shortcut.PATH);
     vectors = Batch.vectorsOf(List.of(types));
     for (int column = 0; column < columns.size(); column++) {
       String text = values.defaults().get(columns.get(column).name());

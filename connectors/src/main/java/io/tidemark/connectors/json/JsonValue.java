@@ -1,9 +1,9 @@
 package io.tidemark.connectors.json;
 
-import io.tidemark.types.json.Json;
 import static io.tidemark.connectors.json.Tokens.DECLINED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.types.json.Json;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.tidemark.connectors.json;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +15,9 @@ final class Lead {
   /** Whether the column takes the value's JSON, and not its text. */
   final boolean takesJson;
 
-  /** Whether it opens or closes an object. Without it, the leads after it would mean other fields. */
+  /**
+   * Whether it opens or closes an object. Without it, the leads after it would mean other fields.
+   */
   final boolean required;
 
   /** Whether the value is a jsonb or lies in one. */
@@ -58,8 +59,7 @@ final class Lead {
   boolean standsAt(byte[] bytes, int at) {
     long differences =
         (Words.at(bytes, at) ^ firstWord) | (Words.at(bytes, at + lastWordAt) ^ lastWord);
-    return (differences & firstMask) == 0
-        && (length <= 2 * Long.BYTES || hasMiddle(bytes, at));
+    return (differences & firstMask) == 0 && (length <= 2 * Long.BYTES || hasMiddle(bytes, at));
   }
 
   private boolean hasMiddle(byte[] bytes, int at) {

@@ -73,7 +73,9 @@ final class PredictingScanner {
       return quote == DECLINED ? DECLINED : quote + 1;
     }
     int after =
-        (first <= '9' && first != '"') ? Tokens.numberEnd(bytes, at, end) : tokens.valueEnd(bytes, at, end, 0);
+        (first <= '9' && first != '"')
+            ? Tokens.numberEnd(bytes, at, end)
+            : tokens.valueEnd(bytes, at, end, 0);
     texts.set(lead.column, lead.exactName, first == 'n' ? FieldTexts.NULL : at, after);
     return after;
   }

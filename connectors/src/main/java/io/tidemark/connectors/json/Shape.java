@@ -7,7 +7,8 @@ import java.util.List;
 /**
  * An order of fields, with their spelling and white space. It reads events that follow it a field
  * at a time: the first field of them all, then the second. Each loop then does one thing, and no
- * event waits for the one before. Any field may be missing but the first, and those whose leads have brackets.
+ * event waits for the one before. Any field may be missing but the first, and those whose leads
+ * have brackets.
  *
  * <p>It never rejects an event. It declines what differs, is wrong or has no column, and what it
  * does read it reads as {@link GeneralParser} would.

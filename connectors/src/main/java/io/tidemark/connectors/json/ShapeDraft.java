@@ -42,7 +42,9 @@ final class ShapeDraft {
   private final List<FieldReader> fields = new ArrayList<>();
   private final BitSet filled = new BitSet();
 
-  /** Where the next lead starts, and where the event has been read to. Only brackets lie between. */
+  /**
+   * Where the next lead starts, and where the event has been read to. Only brackets lie between.
+   */
   private int leadStart;
 
   private int at;

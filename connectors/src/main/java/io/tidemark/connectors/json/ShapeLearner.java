@@ -1,13 +1,8 @@
 package io.tidemark.connectors.json;
 
-import io.tidemark.types.SqlType;
-import io.tidemark.types.Vector;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Deque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

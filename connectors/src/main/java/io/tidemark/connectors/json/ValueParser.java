@@ -1,19 +1,19 @@
 package io.tidemark.connectors.json;
 
-import io.tidemark.plan.Placeholders;
-import io.tidemark.types.InputLimit;
-import io.tidemark.types.ObjectVector;
-import io.tidemark.types.json.JsonParser;
-import io.tidemark.types.json.Json;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.tidemark.plan.Placeholders;
 import io.tidemark.types.Decimals;
+import io.tidemark.types.InputLimit;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.Vector;
+import io.tidemark.types.json.Json;
+import io.tidemark.types.json.JsonParser;
 import io.tidemark.types.text.TextFormat;
 import java.math.BigDecimal;
 import java.math.RoundingMode;

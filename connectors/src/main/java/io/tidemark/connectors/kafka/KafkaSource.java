@@ -11,7 +11,6 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.text.TextFormat;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.requests.ListOffsetsRequest;

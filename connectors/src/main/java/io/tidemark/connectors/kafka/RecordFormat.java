@@ -129,10 +129,12 @@ final class RecordFormat {
 
   private RecordDecoder appending(List<Column> read, WantedColumns wanted) {
     BitSet wantedFields = new BitSet();
-    IntStream.range(0, fields.size()).forEach(i -> wantedFields.set(i, wanted.columns().get(fields.get(i))));
+    IntStream.range(0, fields.size())
+        .forEach(i -> wantedFields.set(i, wanted.columns().get(fields.get(i))));
     List<WantedColumns.Path> paths =
         wanted.paths().stream()
-            .map(path -> new WantedColumns.Path(fields.indexOf(path.column()), path.names(), path.type()))
+            .map(path ->
+                new WantedColumns.Path(fields.indexOf(path.column()), path.names(), path.type()))
             .toList();
     return new RecordDecoder.Appending(
         new JsonDecoder(read, new WantedColumns(wantedFields, paths), List.of(), parser));

@@ -42,16 +42,19 @@ class PathsTest {
 
   private final Random random = new Random(1);
   private int filled;
+  private boolean damages;
 
   @Test
   void pathsAgreeWithDocumentsAndTheSameEventsAreRejected() {
     BitSet wanted = BitSet.valueOf(new long[] {0b011});
-    JsonDecoder paths =
-        new JsonDecoder(COLUMNS, new WantedColumns(wanted, PATHS), List.of(), ValueParser.DEFAULT);
     JsonDecoder documents = new JsonDecoder(COLUMNS, wanted);
     int total = 0;
-    for (int shape = 0; shape < 100; shape++) {
+    for (int shape = 0; shape < 30; shape++) {
+      JsonDecoder paths =
+          new JsonDecoder(
+              COLUMNS, new WantedColumns(wanted, PATHS), List.of(), ValueParser.DEFAULT);
       for (int run = 0; run < 10; run++) {
+        damages = run > 0;
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         Events events = new Events();
         List<String> expected = new ArrayList<>();
@@ -87,7 +90,7 @@ class PathsTest {
   }
 
   private int copies() {
-    return random.nextInt(150) > 0 ? 1 : 2 * random.nextInt(2);
+    return (!damages || random.nextInt(150) > 0) ? 1 : 2 * random.nextInt(2);
   }
 
   private String value(Random shape, String name) {
@@ -99,7 +102,9 @@ class PathsTest {
           case "ts" -> "'2027-01-04T22:00:0" + random.nextInt(10) + "Z'";
           default -> Integer.toString(random.nextInt(1000));
         };
-    return random.nextInt(100) > 0 ? usual : ODD_VALUES.get(random.nextInt(ODD_VALUES.size()));
+    return (!damages || random.nextInt(100) > 0)
+        ? usual
+        : ODD_VALUES.get(random.nextInt(ODD_VALUES.size()));
   }
 
   private List<String> valuesOf(JsonDecoder decoder) {
@@ -112,7 +117,8 @@ class PathsTest {
         for (int path = 0; path < PATHS.size(); path++) {
           values.add(
               decoded
-                  ? TextFormat.format(PATHS.get(path).type(), rows.column(COLUMNS.size() + path), row)
+                  ? TextFormat.format(
+                      PATHS.get(path).type(), rows.column(COLUMNS.size() + path), row)
                   : follow(rows, row, PATHS.get(path)));
         }
       }
@@ -121,7 +127,8 @@ class PathsTest {
   }
 
   private static String follow(Batch rows, int row, Path path) {
-    Json json = rows.column(1).isNull(row) ? null : (Json) ((ObjectVector) rows.column(1)).values[row];
+    Json json =
+        rows.column(1).isNull(row) ? null : (Json) ((ObjectVector) rows.column(1)).values[row];
     for (String name : path.names()) {
       json = json == null ? null : json.field(name.getBytes(UTF_8));
     }

@@ -1,6 +1,5 @@
 package io.tidemark.connectors.json;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.Received;
@@ -14,6 +13,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -109,13 +109,14 @@ class ShapeTest {
   @Test
   void aShapeIsLearnedWithItsOptionalFieldsAndReadsEscapes() {
     ShapeLearner learner =
-        new ShapeLearner(new ShapeDraft.Target(
-            new ColumnNames(COLUMNS),
-            TYPES.toArray(SqlType[]::new),
-            Batch.vectorsOf(TYPES),
-            new BitSet(),
-            Map.of(),
-            ValueParser.DEFAULT));
+        new ShapeLearner(
+            new ShapeDraft.Target(
+                new ColumnNames(COLUMNS),
+                TYPES.toArray(SqlType[]::new),
+                Batch.vectorsOf(TYPES),
+                new BitSet(),
+                Map.of(),
+                ValueParser.DEFAULT));
     byte[] full = bytes("{'id': 1, 'name': '\\u00e9', 'n': 2}");
     byte[] partial = bytes("{'id': 1, 'n': 2}");
     Events first = new Events().in(full);

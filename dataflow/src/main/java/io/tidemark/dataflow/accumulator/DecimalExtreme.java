@@ -50,7 +50,7 @@ final class DecimalExtreme extends Accumulator {
     for (int i = 0; i < rows.count; i++) {
       int row = rows.rows[i];
       if (values.scales[row] == DecimalVector.WIDE) {
-        offerWide(rows.groups[row], values.get(row));
+        offerWide(rows.groups[row], values.getOrStandIn(row));
       } else {
         offer(rows.groups[row], values.unscaled[row], values.scales[row] + FIRST_SCALE);
       }

@@ -95,7 +95,7 @@ final class DistinctSum extends DistinctCount {
     if (plainSum != null && out instanceof DecimalVector sums) {
       plainSum.results(groupCount, plainResults, failures);
       for (int group = 0; group < groupCount; group++) {
-        if (!sums.isNull(group)) {
+        if (!sums.isNull(group) && sums.isFinite(group)) {
           int scale = plainResults.get(group).scale();
           sums.set(group, sums.get(group).setScale(scale, java.math.RoundingMode.UNNECESSARY));
         }

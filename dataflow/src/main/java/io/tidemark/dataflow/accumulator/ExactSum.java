@@ -118,7 +118,9 @@ final class ExactSum extends Accumulator {
         i < rows.count;
         i = addUsual(rows, i + 1, values.unscaled, values.scales)) {
       int row = rows.rows[i];
-      if (values.scales[row] == DecimalVector.WIDE) {
+      if (!values.isFinite(row)) {
+        widen(rows.groups[row]).add(values.nonFinite(row), rows.weights[row]);
+      } else if (values.scales[row] == DecimalVector.WIDE) {
         addWideTerm(rows.groups[row], values.get(row), rows.weights[row]);
       } else {
         addTerm(rows.groups[row], values.unscaled[row], values.scales[row], rows.weights[row]);

@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.accumulator;
 
 import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.types.NonFinite;
 import java.math.BigDecimal;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * of each scale are counted, and the scale falls again when they are retracted.
  */
 final class WideSum {
+  /** Terms that are not finite are counted under this scale plus their digit. */
+  private static final int NON_FINITE = 1 << 20;
+
   private BigDecimal total = BigDecimal.ZERO;
   private final NavigableMap<Integer, Long> termsByScale = new TreeMap<>();
 
@@ -18,6 +22,10 @@ final class WideSum {
   void add(BigDecimal sum, long terms) {
     total = total.add(sum);
     count(sum.scale(), terms);
+  }
+
+  void add(NonFinite term, long terms) {
+    count(NON_FINITE + term.digit(), terms);
   }
 
   private void count(int scale, long terms) {
@@ -28,6 +36,13 @@ final class WideSum {
 
   /** Returns the sum, or null if there are no terms. */
   @Nullable BigDecimal value() {
+    NavigableMap<Integer, Long> special = termsByScale.tailMap(NON_FINITE / 2, true);
+    if (!special.isEmpty()) {
+      return (special.size() > 1
+              ? NonFinite.NAN
+              : NonFinite.ofDigit(special.firstKey() - NON_FINITE))
+          .standIn();
+    }
     return termsByScale.isEmpty()
         ? null
         : total.setScale(termsByScale.lastKey(), java.math.RoundingMode.UNNECESSARY);

@@ -111,7 +111,8 @@ final class PathPushdown {
         Path path = pathOf(text);
         yield path == null ? null : new Path(path.column(), path.names(), type);
       }
-      case Expr.Call call when List.of("->", "->>", "#>", "#>>", "[]").contains(call.function()) -> {
+      case Expr.Call call
+          when List.of("->", "->>", "#>", "#>>", "[]").contains(call.function()) -> {
         List<String> names = namesIn(call.arguments().getLast());
         Path start = names.isEmpty() ? null : pathOf(call.arguments().getFirst());
         yield start == null
@@ -133,6 +134,8 @@ final class PathPushdown {
       return type.equals(SqlType.TEXT) ? List.of(text) : List.of();
     }
     BytesVector names = (BytesVector) ((ObjectVector) TextFormat.parse(type, text)).values[0];
-    return names.hasNulls ? List.of() : IntStream.range(0, names.size).mapToObj(names::text).toList();
+    return names.hasNulls
+        ? List.of()
+        : IntStream.range(0, names.size).mapToObj(names::text).toList();
   }
 }

@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.graph;
 
-import io.tidemark.plan.WantedColumns;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Placeholders;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SystemRelations;
+import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -6,6 +6,7 @@ import io.tidemark.types.Decimals;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.Interval;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.NonFinite;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.Vector;
 import io.tidemark.types.json.Json;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** One row's arguments as Java values, for functions that have no loop of their own. */
 final class Arguments {
   /**
-   * Computes a Boolean, Long, Integer, Double, BigDecimal, String, byte[], Interval, Json or array.
+   * Computes a Boolean, Long, Integer, Double, BigDecimal, String, byte[], NonFinite, Interval,
+   * Json or array.
    */
   interface Formula {
     @Nullable Object apply(Arguments arguments);
@@ -75,6 +77,7 @@ final class Arguments {
     switch (value) {
       case null -> result.setNull(row);
       case Boolean truth -> ((LongVector) result).values[row] = truth ? 1 : 0;
+      case NonFinite special -> ((DecimalVector) result).set(row, special.standIn());
       case Double real -> ((DoubleVector) result).values[row] = real;
       case BigDecimal exact ->
           ((DecimalVector) result).set(row, limits.checked(Decimals.checked(exact)));

@@ -8,7 +8,7 @@ import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.LongVector;
-import io.tidemark.types.SqlException;
+import io.tidemark.types.NonFinite;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
 import io.tidemark.types.Timestamps;
@@ -68,7 +68,11 @@ public final class Casts {
       case SMALLINT, INTEGER, BIGINT -> toInteger(from, to);
       case NUMERIC -> toNumeric(from, to);
       case REAL, DOUBLE -> toFloat(from, to);
-      case DATE -> Arguments.longKernel(a -> Timestamps.dayOf(localTime(from, a.integer(0), zone)));
+      case DATE ->
+          Arguments.longKernel(a ->
+              Timestamps.isFinite(a.integer(0))
+                  ? Timestamps.dayOf(localTime(from, a.integer(0), zone))
+                  : a.integer(0));
       case TIMESTAMP -> Arguments.longKernel(a -> localTime(from, a.integer(0), zone));
       case TIMESTAMPTZ ->
           Arguments.longKernel(a -> zone.toInstant(localTime(from, a.integer(0), zone)));
@@ -77,7 +81,7 @@ public final class Casts {
   }
 
   private static long localTime(SqlType type, long value, Zone zone) {
-    if (type.kind() == Kind.DATE) {
+    if (type.kind() == Kind.DATE && Timestamps.isFinite(value)) {
       return Timestamps.timestamp(value, 0);
     }
     return type.kind() == Kind.TIMESTAMPTZ && !zone.isUtc() ? zone.toLocal(value) : value;
@@ -139,7 +143,7 @@ public final class Casts {
 
   private static BigDecimal toDecimal(double value, MathContext digits) {
     if (!Double.isFinite(value)) {
-      throw SqlException.unsupported("numeric " + value);
+      return NonFinite.of(value).standIn();
     }
     return new BigDecimal(value).round(digits).stripTrailingZeros();
   }
@@ -149,6 +153,9 @@ public final class Casts {
     return switch (from.kind()) {
       case NUMERIC ->
           Arguments.kernel(a -> {
+            if (!((DecimalVector) a.vector(0)).isFinite(a.row())) {
+              return ((DecimalVector) a.vector(0)).nonFinite(a.row()).toDouble();
+            }
             BigDecimal exact = a.decimal(0);
             return FloatArithmetic.checked(
                 real ? exact.floatValue() : exact.doubleValue(), false, exact.signum() == 0);

@@ -67,6 +67,10 @@ final class DateTrunc {
         long value = values[rows[i]];
         // Neighbouring events mostly fall into the same period, which saves the division.
         if (value < floor || value >= ceiling) {
+          if (!Timestamps.isFinite(value)) {
+            truncated[rows[i]] = value;
+            continue;
+          }
           floor = step > 0 ? value - Math.floorMod(value, step) : startOfPeriod(unit, value);
           ceiling =
               step > 0
@@ -106,7 +110,7 @@ final class DateTrunc {
             midnight = zone.toInstant(period);
           }
           truncated[row] =
-              wholeDays ? midnight : truncated[row] + instants[row] - locals.values[row];
+              wholeDays ? midnight : truncated[row] + (instants[row] - locals.values[row]);
         }
       }
     };

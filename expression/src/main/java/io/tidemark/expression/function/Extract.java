@@ -11,6 +11,8 @@ import static io.tidemark.types.Timestamps.MICROS_PER_HOUR;
 import static io.tidemark.types.Timestamps.MICROS_PER_MINUTE;
 
 import io.tidemark.types.Interval;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.NonFinite;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TimeField;
@@ -37,19 +39,43 @@ final class Extract {
 
   static void register(Registry registry) {
     for (SqlType type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
-      registry.add("extract", List.of(TEXT, type), NUMERIC, a -> extract(type, a));
+      registry.add(
+          "extract", List.of(TEXT, type), NUMERIC, withInfinity(true, a -> extract(type, a)));
       if (type.equals(DATE)) {
         registry.add(
             "date_part",
             List.of(TEXT, type),
             DOUBLE,
-            a ->
-                ofTimestamp(field(a), TIMESTAMP, Timestamps.timestamp(a.integer(1), 0))
-                    .doubleValue());
+            withInfinity(
+                false,
+                a ->
+                    ofTimestamp(field(a), TIMESTAMP, Timestamps.timestamp(a.integer(1), 0))
+                        .doubleValue()));
       } else {
-        registry.add("date_part", List.of(TEXT, type), DOUBLE, a -> extract(type, a).doubleValue());
+        registry.add(
+            "date_part",
+            List.of(TEXT, type),
+            DOUBLE,
+            withInfinity(false, a -> extract(type, a).doubleValue()));
       }
     }
+  }
+
+  /** Of an infinite time, the fields that only rise are infinite, and the others are NULL. */
+  static Arguments.Formula withInfinity(boolean exact, Arguments.Formula finite) {
+    return a -> {
+      if (!(a.vector(1) instanceof LongVector) || Timestamps.isFinite(a.integer(1))) {
+        return finite.apply(a);
+      }
+      String field = field(a);
+      boolean rises =
+          Set.of("epoch", "isoyear", "julian").contains(field)
+              || (!OF_DAYS.contains(field)
+                  && !OF_ZONES.contains(field)
+                  && DateTrunc.unit(field, TIMESTAMP).compareTo(TimeField.YEAR) >= 0);
+      NonFinite value = NonFinite.ofDigit(Long.signum(a.integer(1)));
+      return !rises ? null : exact ? value : (Object) value.toDouble();
+    };
   }
 
   private static String field(Arguments arguments) {

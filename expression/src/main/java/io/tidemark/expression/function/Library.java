@@ -27,7 +27,7 @@ public final class Library {
           regexp_match regexp_matches regexp_split_to_array row_to_json string_agg
           timeofday to_number
           acosd acosh array_dims array_fill array_ndims array_positions array_replace asind asinh atand atanh
-          bit_count bit_length cosd cosh cot factorial gcd get_bit get_byte isfinite lcm min_scale normalize num_nonnulls
+          bit_count bit_length cosd cosh cot factorial gcd get_bit get_byte lcm min_scale normalize num_nonnulls
           num_nulls regexp_count regexp_instr regexp_like regexp_substr sha224 sha256 sha384 sha512 sind sinh
           statement_timestamp tand tanh to_ascii transaction_timestamp trim_scale unistr << >>
           @? @@ jsonb_insert jsonb_pretty jsonb_path_exists jsonb_path_match jsonb_path_query jsonb_path_query_array

@@ -1,5 +1,6 @@
 package io.tidemark.expression.function;
 
+import static io.tidemark.expression.function.NonFiniteArithmetic.unary;
 import static io.tidemark.types.SqlType.DOUBLE;
 import static io.tidemark.types.SqlType.INTEGER;
 import static io.tidemark.types.SqlType.NUMERIC;
@@ -32,11 +33,27 @@ final class MathFunctions {
     addRounding(registry, "ceil", Math::ceil, RoundingMode.CEILING);
     registry.alias("ceiling", "ceil");
     registry.alias("mod", "%");
-    registry.add("round", List.of(NUMERIC, INTEGER), NUMERIC, a -> round(a, RoundingMode.HALF_UP));
-    registry.add("trunc", List.of(NUMERIC, INTEGER), NUMERIC, a -> round(a, RoundingMode.DOWN));
+    registry.add(
+        "round",
+        List.of(NUMERIC, INTEGER),
+        NUMERIC,
+        unary(x -> x, a -> round(a, RoundingMode.HALF_UP)));
+    registry.add(
+        "trunc",
+        List.of(NUMERIC, INTEGER),
+        NUMERIC,
+        unary(x -> x, a -> round(a, RoundingMode.DOWN)));
     registry.add("scale", ONE_NUMERIC, INTEGER, a -> a.decimal(0).scale());
-    registry.add("sign", ONE_NUMERIC, NUMERIC, a -> BigDecimal.valueOf(a.decimal(0).signum()));
-    registry.add("sqrt", ONE_NUMERIC, NUMERIC, a -> squareRoot(a.decimal(0)));
+    registry.add(
+        "sign",
+        ONE_NUMERIC,
+        NUMERIC,
+        unary(Math::signum, a -> BigDecimal.valueOf(a.decimal(0).signum())));
+    registry.add(
+        "sqrt",
+        ONE_NUMERIC,
+        NUMERIC,
+        unary(x -> Math.sqrt(rootArgument(x)), a -> squareRoot(a.decimal(0))));
     registry.add("pi", List.of(), DOUBLE, _ -> Math.PI);
     addFloat(registry, "sign", x -> x > 0 ? 1 : x < 0 ? -1 : 0);
     addFloat(registry, "sqrt", x -> Math.sqrt(rootArgument(x)));
@@ -92,7 +109,7 @@ final class MathFunctions {
   private static void addRounding(
       Registry registry, String name, DoubleUnaryOperator ofFloat, RoundingMode mode) {
     addFloat(registry, name, ofFloat);
-    registry.add(name, ONE_NUMERIC, NUMERIC, a -> a.decimal(0).setScale(0, mode));
+    registry.add(name, ONE_NUMERIC, NUMERIC, unary(x -> x, a -> a.decimal(0).setScale(0, mode)));
   }
 
   private static void addCircular(Registry registry, String name, DoubleUnaryOperator function) {

@@ -1,5 +1,7 @@
 package io.tidemark.expression.function;
 
+import static io.tidemark.expression.function.NonFiniteArithmetic.dividing;
+import static io.tidemark.expression.function.NonFiniteArithmetic.unary;
 import static io.tidemark.types.DecimalVector.MAX_COMPACT_SCALE;
 import static io.tidemark.types.DecimalVector.WIDE;
 import static io.tidemark.types.Decimals.OVERFLOW;
@@ -7,6 +9,7 @@ import static io.tidemark.types.SqlType.NUMERIC;
 
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
+import io.tidemark.types.NonFinite;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.math.BigDecimal;
@@ -38,18 +41,27 @@ final class NumericArithmetic {
         (arguments, rows, count, result) -> add(arguments, -1, rows, count, result));
     registry.add("*", Overload.of(two, NUMERIC, (Kernel.Limited) NumericArithmetic::multiply));
     registry.add("-", Overload.of(one, NUMERIC, NumericArithmetic::negate));
-    registry.add("/", two, NUMERIC, a -> divide(a.decimal(0), divisor(a.decimal(1))));
-    registry.add("%", two, NUMERIC, a -> remainder(a.decimal(0), a.decimal(1)));
-    registry.add("(variance)", two, NUMERIC, a -> variance(a.decimal(0), a.decimal(1)));
-    registry.add("(deviation)", two, NUMERIC, a -> root(variance(a.decimal(0), a.decimal(1))));
+    registry.add(
+        "(variance)",
+        two,
+        NUMERIC,
+        unary(_ -> Double.NaN, a -> variance(a.decimal(0), a.decimal(1))));
+    registry.add(
+        "(deviation)",
+        two,
+        NUMERIC,
+        unary(_ -> Double.NaN, a -> root(variance(a.decimal(0), a.decimal(1)))));
     registry.add(
         "(finite)",
         List.of(SqlType.DOUBLE),
         NUMERIC,
         a -> Double.isFinite(a.real(0)) ? BigDecimal.valueOf(a.real(0)) : null);
-    registry.add("div", two, NUMERIC, a -> quotient(a.decimal(0), a.decimal(1)));
-    registry.add("+", one, NUMERIC, a -> a.decimal(0));
-    registry.add("abs", one, NUMERIC, a -> a.decimal(0).abs());
+    registry.add(
+        "/", two, NUMERIC, dividing(false, a -> divide(a.decimal(0), divisor(a.decimal(1)))));
+    registry.add("%", two, NUMERIC, dividing(true, a -> remainder(a.decimal(0), a.decimal(1))));
+    registry.add("div", two, NUMERIC, dividing(false, a -> quotient(a.decimal(0), a.decimal(1))));
+    registry.add("+", one, NUMERIC, unary(x -> x, a -> a.decimal(0)));
+    registry.add("abs", one, NUMERIC, unary(Math::abs, a -> a.decimal(0).abs()));
   }
 
   private static void add(Vector[] arguments, int sign, int[] rows, int count, Vector result) {
@@ -67,6 +79,8 @@ final class NumericArithmetic {
                   sign * Decimals.rescale(b.unscaled[row], b.scales[row], scale));
       if (sum != OVERFLOW) {
         sums.set(row, sum, scale);
+      } else if (NonFiniteArithmetic.occursIn(a, b, row)) {
+        sums.set(row, NonFiniteArithmetic.apply((x, y) -> x + sign * y, a, b, row));
       } else {
         sums.set(
             row, Decimals.checked(a.get(row).add(sign < 0 ? b.get(row).negate() : b.get(row))));
@@ -88,6 +102,8 @@ final class NumericArithmetic {
           && scale <= MAX_COMPACT_SCALE
           && product != OVERFLOW) {
         products.set(row, product, scale);
+      } else if (NonFiniteArithmetic.occursIn(a, b, row)) {
+        products.set(row, NonFiniteArithmetic.apply((x, y) -> x * y, a, b, row));
       } else {
         BigDecimal exact = limits.checked(a.get(row)).multiply(limits.checked(b.get(row)));
         products.set(
@@ -104,6 +120,8 @@ final class NumericArithmetic {
       int row = rows[i];
       if (a.scales[row] != WIDE && a.unscaled[row] != Long.MIN_VALUE) {
         ((DecimalVector) result).set(row, -a.unscaled[row], a.scales[row]);
+      } else if (!a.isFinite(row)) {
+        ((DecimalVector) result).set(row, NonFinite.of(-a.nonFinite(row).toDouble()).standIn());
       } else {
         ((DecimalVector) result).set(row, a.get(row).negate());
       }

@@ -10,6 +10,8 @@ import static io.tidemark.types.Timestamps.DAYS_PER_MONTH;
 import static io.tidemark.types.Timestamps.MICROS_PER_DAY;
 
 import io.tidemark.types.Interval;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.text.Zone;
@@ -46,13 +48,11 @@ final class TimeArithmetic {
     for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
       registry.add("-", List.of(type, type), INTERVAL, a -> between(a.integer(1), a.integer(0)));
     }
+    registry.add("+", List.of(DATE, INTEGER), DATE, a -> addDays(a.integer(0), a.integer(1)));
+    registry.add("+", List.of(INTEGER, DATE), DATE, a -> addDays(a.integer(1), a.integer(0)));
+    registry.add("-", List.of(DATE, INTEGER), DATE, a -> addDays(a.integer(0), -a.integer(1)));
     registry.add(
-        "+", List.of(DATE, INTEGER), DATE, a -> Timestamps.date(a.integer(0) + a.integer(1)));
-    registry.add(
-        "+", List.of(INTEGER, DATE), DATE, a -> Timestamps.date(a.integer(0) + a.integer(1)));
-    registry.add(
-        "-", List.of(DATE, INTEGER), DATE, a -> Timestamps.date(a.integer(0) - a.integer(1)));
-    registry.add("-", List.of(DATE, DATE), INTEGER, a -> a.integer(0) - a.integer(1));
+        "-", List.of(DATE, DATE), INTEGER, a -> finite(a.integer(0)) - finite(a.integer(1)));
     registry.add(
         "+", List.of(INTERVAL, INTERVAL), INTERVAL, a -> add(a.interval(0), 1, a.interval(1)));
     registry.add(
@@ -76,6 +76,9 @@ final class TimeArithmetic {
   }
 
   private static long shift(long start, boolean isDate, Interval by) {
+    if (!Timestamps.isFinite(start)) {
+      return start;
+    }
     long day = isDate ? start : Timestamps.dayOf(start);
     if (by.months() != 0) {
       day = LocalDate.ofEpochDay(day).plusMonths(by.months()).toEpochDay();
@@ -85,8 +88,21 @@ final class TimeArithmetic {
         (isDate ? 0 : Timestamps.microsOfDay(start)) + Timestamps.microsOfDay(by.micros()));
   }
 
+  private static long addDays(long date, long days) {
+    return Timestamps.isFinite(date) ? Timestamps.date(date + days) : date;
+  }
+
+  /** Returns a date or a timestamp that is about to be subtracted, or subtracted from. */
+  static long finite(long time) {
+    if (!Timestamps.isFinite(time)) {
+      throw new SqlException(
+          SqlState.DATETIME_FIELD_OVERFLOW, "cannot subtract infinite dates or timestamps");
+    }
+    return time;
+  }
+
   private static Interval between(long from, long to) {
-    Interval span = add(new Interval(0, 0, to), -1, new Interval(0, 0, from));
+    Interval span = add(new Interval(0, 0, finite(to)), -1, new Interval(0, 0, finite(from)));
     return new Interval(0, (int) (span.micros() / MICROS_PER_DAY), span.micros() % MICROS_PER_DAY);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.expression.function;
 
+import static io.tidemark.expression.function.TimeArithmetic.finite;
 import static io.tidemark.types.SqlType.DATE;
 import static io.tidemark.types.SqlType.DOUBLE;
 import static io.tidemark.types.SqlType.INTEGER;
@@ -30,9 +31,17 @@ final class TimeFunctions {
         List.of(INTEGER, INTEGER, INTEGER),
         DATE,
         a -> date((int) a.integer(0), (int) a.integer(1), (int) a.integer(2)));
+    registry.add(
+        "isfinite", List.of(DATE), SqlType.BOOLEAN, a -> Timestamps.isFinite(a.integer(0)));
     registry.add("to_timestamp", List.of(DOUBLE), TIMESTAMPTZ, a -> fromSeconds(a.real(0)));
     for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
-      registry.add("age", List.of(type, type), INTERVAL, a -> age(a.integer(0), a.integer(1)));
+      registry.add(
+          "isfinite", List.of(type), SqlType.BOOLEAN, a -> Timestamps.isFinite(a.integer(0)));
+      registry.add(
+          "age",
+          List.of(type, type),
+          INTERVAL,
+          a -> age(finite(a.integer(0)), finite(a.integer(1))));
       registry.add("age", Overload.refused("age with one argument", List.of(type)));
       registry.add(
           "date_bin",
@@ -72,7 +81,7 @@ final class TimeFunctions {
 
   private static long fromSeconds(double seconds) {
     if (Double.isInfinite(seconds)) {
-      throw SqlException.unsupported("an infinite timestamp");
+      return Timestamps.infinity((long) seconds);
     }
     if (Double.isNaN(seconds)) {
       throw Timestamps.outOfRange("timestamp");
@@ -82,12 +91,15 @@ final class TimeFunctions {
   }
 
   private static long bin(Interval stride, long timestamp, long origin) {
+    if (!Timestamps.isFinite(timestamp)) {
+      return timestamp;
+    }
     if (stride.months() != 0) {
       throw SqlException.unsupported("date_bin with months or years");
     }
     long micros =
         Decimals.add(Decimals.multiply(stride.days(), Timestamps.MICROS_PER_DAY), stride.micros());
-    long distance = Decimals.add(timestamp, -origin);
+    long distance = Decimals.add(timestamp, -finite(origin));
     if (micros == Decimals.OVERFLOW || distance == Decimals.OVERFLOW) {
       throw Timestamps.outOfRange("interval");
     }

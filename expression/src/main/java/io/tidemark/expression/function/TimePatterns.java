@@ -58,6 +58,9 @@ final class TimePatterns implements Arguments.Formula {
       pattern = arguments.text(1);
     }
     long instant = arguments.integer(0);
+    if (!Timestamps.isFinite(instant)) {
+      return null;
+    }
     OffsetDateTime time =
         Timestamps.toDateTime(zone.toLocal(instant))
             .atOffset(ZoneOffset.ofTotalSeconds(zone.offsetAt(instant)));

@@ -37,14 +37,16 @@ final class ZoneFunctions {
         unitAndTime,
         2,
         NUMERIC,
-        zone -> Arguments.kernel(a -> Extract.inZone(a, zone)));
+        zone -> Arguments.kernel(Extract.withInfinity(true, a -> Extract.inZone(a, zone))));
     add(
         registry,
         "date_part" + Zoning.IN_ZONE,
         unitAndTime,
         2,
         DOUBLE,
-        zone -> Arguments.kernel(a -> Extract.inZone(a, zone).doubleValue()));
+        zone ->
+            Arguments.kernel(
+                Extract.withInfinity(false, a -> Extract.inZone(a, zone).doubleValue())));
     add(
         registry,
         "to_char" + Zoning.IN_ZONE,

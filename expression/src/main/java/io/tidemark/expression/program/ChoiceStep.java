@@ -1,6 +1,7 @@
 package io.tidemark.expression.program;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
@@ -41,7 +42,8 @@ final class ChoiceStep extends Step {
     remaining = atLeast(remaining, count);
     for (int b = 0; b < branches.size() && count > 0; b++) {
       Operand value = branches.get(b).value();
-      Vector test = b == 0 ? requireNonNull(firstTest) : branches.get(b).test().compute(program, rows, count);
+      Vector test =
+          b == 0 ? requireNonNull(firstTest) : branches.get(b).test().compute(program, rows, count);
       int taken = split(test, value == null ? null : ((LongVector) test).values, rows, count);
       if (taken > 0) {
         copy(value == null ? test : value.compute(program, accepted, taken), accepted, taken);

@@ -70,7 +70,7 @@ public final class BinaryFormat {
       case DoubleVector doubles when type.kind() == SqlType.Kind.REAL ->
           out.writeFloat((float) doubles.values[row]);
       case DoubleVector doubles -> out.writeDouble(doubles.values[row]);
-      case DecimalVector decimals -> BinaryNumerics.write(decimals.get(row), out);
+      case DecimalVector decimals -> BinaryNumerics.write(decimals.getOrStandIn(row), out);
       case BytesVector bytes -> out.writeBytes(bytes.data, bytes.starts[row], bytes.lengths[row]);
       case ObjectVector objects when objects.values[row] instanceof Interval interval ->
           out.writeLong(interval.micros()).writeInt(interval.days()).writeInt(interval.months());
@@ -86,8 +86,16 @@ public final class BinaryFormat {
       case BOOLEAN -> out.writeByte((int) value);
       case SMALLINT -> out.writeShort((int) value);
       case INTEGER -> out.writeInt((int) value);
-      case DATE -> out.writeInt((int) (value - EPOCH_DAY));
-      case TIMESTAMP, TIMESTAMPTZ -> out.writeLong(value - EPOCH_DAY * Timestamps.MICROS_PER_DAY);
+      case DATE ->
+          out.writeInt(
+              Timestamps.isFinite(value)
+                  ? (int) (value - EPOCH_DAY)
+                  : Math.clamp(value, Integer.MIN_VALUE, Integer.MAX_VALUE));
+      case TIMESTAMP, TIMESTAMPTZ ->
+          out.writeLong(
+              Timestamps.isFinite(value)
+                  ? value - EPOCH_DAY * Timestamps.MICROS_PER_DAY
+                  : value > 0 ? Long.MAX_VALUE : Long.MIN_VALUE);
       default -> out.writeLong(value);
     }
   }
@@ -121,9 +129,18 @@ public final class BinaryFormat {
         byte[] utf8 = rest(in);
         TextFormat.parse(type, utf8, 0, utf8.length, into);
       }
-      case DATE -> ((LongVector) into).add(Timestamps.date(in.readInt() + EPOCH_DAY));
-      case TIMESTAMP, TIMESTAMPTZ ->
-          ((LongVector) into).add(Timestamps.timestamp(EPOCH_DAY, in.readLong()));
+      case DATE -> {
+        int day = in.readInt();
+        boolean endless = day == Integer.MAX_VALUE || day == Integer.MIN_VALUE;
+        ((LongVector) into)
+            .add(endless ? Timestamps.infinity(day) : Timestamps.date(day + EPOCH_DAY));
+      }
+      case TIMESTAMP, TIMESTAMPTZ -> {
+        long micros = in.readLong();
+        boolean endless = micros == Long.MAX_VALUE || micros == Long.MIN_VALUE;
+        ((LongVector) into)
+            .add(endless ? Timestamps.infinity(micros) : Timestamps.timestamp(EPOCH_DAY, micros));
+      }
       case INTERVAL -> {
         long micros = in.readLong();
         int days = in.readInt();

@@ -1,12 +1,15 @@
 package io.tidemark.gateway.format;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.tidemark.types.Decimals;
-import io.tidemark.types.SqlException;
+import io.tidemark.types.NonFinite;
 import io.tidemark.types.SqlType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.Map;
 
 /** A numeric in binary: a count, the first one's weight, a sign, a scale, digits to base 10,000. */
 final class BinaryNumerics {
@@ -14,11 +17,16 @@ final class BinaryNumerics {
   private static final int BASE = 10_000;
   private static final int POSITIVE = 0;
   private static final int NEGATIVE = 0x4000;
-  private static final int NOT_FINITE = 0xc000;
+  private static final Map<NonFinite, Integer> NOT_FINITE =
+      Map.of(NonFinite.NAN, 0xc000, NonFinite.INFINITY, 0xd000, NonFinite.MINUS_INFINITY, 0xf000);
 
   private BinaryNumerics() {}
 
   static void write(BigDecimal value, ByteBuf out) {
+    if (value.scale() == NonFinite.SCALE) {
+      out.writeInt(0).writeShort(requireNonNull(NOT_FINITE.get(NonFinite.of(value)))).writeShort(0);
+      return;
+    }
     int fractionDigits = Math.ceilDiv(value.scale(), DECIMALS_PER_DIGIT);
     String decimals =
         value.abs().setScale(fractionDigits * DECIMALS_PER_DIGIT).unscaledValue().toString();
@@ -46,8 +54,10 @@ final class BinaryNumerics {
     int weight = in.readShort();
     int sign = in.readUnsignedShort();
     int scale = in.readUnsignedShort();
-    if (sign >= NOT_FINITE) {
-      throw SqlException.unsupported("a numeric that is NaN or infinite");
+    for (Map.Entry<NonFinite, Integer> special : NOT_FINITE.entrySet()) {
+      if (special.getValue() == sign) {
+        return special.getKey().standIn();
+      }
     }
     if ((sign != POSITIVE && sign != NEGATIVE) || scale > Decimals.MAX_SCALE) {
       throw BinaryFormat.malformed(SqlType.NUMERIC);

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 class BinaryFormatTest {
   @Test
   void numerics() {
+    check(SqlType.NUMERIC, "NaN", "00000000c0000000");
     check(SqlType.NUMERIC, "0.00", "0000000000000002");
     check(SqlType.NUMERIC, "-12345.678", "0003000140000003000109291a7c");
     check(SqlType.NUMERIC, "0.00001", "0001fffe0000000503e8");
@@ -35,6 +36,8 @@ class BinaryFormatTest {
   @Test
   void times() {
     check(SqlType.TIMESTAMPTZ, "1999-12-31 23:59:59.5+00", "fffffffffff85ee0");
+    check(SqlType.DATE, "infinity", "7fffffff");
+    check(SqlType.TIMESTAMP, "-infinity", "8000000000000000");
     check(SqlType.DATE, "2027-01-04", "00002689");
     check(SqlType.INTERVAL, "1 year -2 days +00:00:03", "00000000002dc6c0fffffffe0000000c");
   }

@@ -128,7 +128,7 @@ public final class KeyValues {
   private void convert(Vector source, int row) {
     if (source.isNull(row) || source.getClass() == scratch.getClass()) {
       scratch.addFrom(source, row);
-    } else if (source instanceof DecimalVector decimals && isWhole(decimals.get(row))) {
+    } else if (source instanceof DecimalVector decimals && isWhole(decimals.getOrStandIn(row))) {
       ((LongVector) scratch).add(decimals.get(row).longValue());
     } else if (source instanceof DoubleVector doubles
         && doubles.values[row] == (int) doubles.values[row]) {

@@ -58,12 +58,13 @@ class TypedViewsTest {
           jsonb         | order    | null;[];{};"a";2;-1.5;true;[1, "x"];{"b": {"c": []}};{"aa": 1};"\\n"
           bytea         | order    | \\x;\\x00;\\x0000;\\xff;\\x00ff
           text          | extremes | ;a;a b;B;é;😀;～;a text that is longer than sixteen bytes
-          date          | extremes | 0044-03-15 BC;1969-12-31;1970-01-01;20000-01-01
-          timestamptz   | extremes | 1969-12-31 23:59:59.999999Z;1970-01-01 00:00Z;2030-01-01 01:00+02
+          date          | extremes | 0044-03-15 BC;1969-12-31;1970-01-01;20000-01-01;infinity;-infinity
+          timestamptz   | extremes | 1969-12-31 23:59:59.999999Z;1970-01-01 00:00Z;2030-01-01 01:00+02;infinity;-infinity
           interval      | extremes | 1 mon;25:00:00;-1 day;1 day -00:00:01;45 days
           integer[]     | extremes | {};{1};{1,NULL};{1,2};{-1,5}
           bigint        | sums     | -9223372036854775808;9223372036854775807;0;-1;9223372036854775806
           numeric       | sums     | 0.00;1.50;-2;100;0.0000000000000000000001;123456789012345678901234567890.1
+          numeric       | sums     | 1.5;NaN;Infinity;-Infinity;-123456789012345678901234567890
           numeric(30,4) | sums     | 0;1.5;-99999999999999999999999999.9999;99999999999999.9999
           float8        | sums     | 0.25;-1.5;1024;Infinity;-Infinity;NaN
           real          | sums     | 0.25;-1.5;1024;Infinity;NaN

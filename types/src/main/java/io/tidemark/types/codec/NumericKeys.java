@@ -2,6 +2,7 @@ package io.tidemark.types.codec;
 
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
+import io.tidemark.types.NonFinite;
 import io.tidemark.types.SqlType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -17,10 +18,13 @@ final class NumericKeys {
   private static final byte HUGE_POSITIVE = (byte) 0xfe;
   private static final int MAX_COMPACT_PAIRS = DecimalVector.MAX_COMPACT_SCALE / 2;
 
+  /** A length that no floor has. Multiples of it, with nothing after them, are not finite. */
+  private static final int ENDLESS = 1 << 20;
+
   private NumericKeys() {}
 
   static int maxBytes(DecimalVector vector, int row) {
-    if (vector.scales[row] != DecimalVector.WIDE) {
+    if (vector.scales[row] != DecimalVector.WIDE || !vector.isFinite(row)) {
       return Varints.MAX_BYTES + MAX_COMPACT_PAIRS;
     }
     BigDecimal value = vector.get(row);
@@ -29,7 +33,10 @@ final class NumericKeys {
 
   static int write(DecimalVector vector, int row, byte[] data, int at) {
     int digits = vector.scales[row];
-    if (digits == DecimalVector.WIDE) {
+    if (!vector.isFinite(row)) {
+      data[at] = vector.nonFinite(row).digit() < 0 ? HUGE_NEGATIVE : HUGE_POSITIVE;
+      return Varints.write(data, at + 1, (long) vector.nonFinite(row).digit() * ENDLESS);
+    } else if (digits == DecimalVector.WIDE) {
       return writeWide(vector.get(row), data, at);
     }
     long unit = Decimals.powerOfTen(digits);
@@ -75,6 +82,10 @@ final class NumericKeys {
 
   static int read(SqlType type, byte[] data, int at, DecimalVector into) {
     boolean huge = data[at] == HUGE_NEGATIVE || data[at] == HUGE_POSITIVE;
+    if (huge && Math.abs(Varints.read(data, at + 1)) >= ENDLESS) {
+      into.add(NonFinite.ofDigit(Varints.read(data, at + 1) / ENDLESS).standIn());
+      return Varints.skip(data, at + 1);
+    }
     int firstPair =
         huge
             ? Varints.skip(data, at + 1) + (int) Math.abs(Varints.read(data, at + 1))

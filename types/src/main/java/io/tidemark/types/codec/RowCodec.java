@@ -6,6 +6,7 @@ import io.tidemark.types.DecimalVector;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.Interval;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.NonFinite;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
@@ -26,6 +27,9 @@ import java.util.stream.IntStream;
  */
 public final class RowCodec extends TupleCodec {
   private static final byte NULL = 0;
+
+  /** Takes the place of the scale before the digit of a {@link NonFinite}. */
+  private static final int NON_FINITE = 64;
 
   public RowCodec(List<Field> fields) {
     super(fields);
@@ -115,7 +119,7 @@ public final class RowCodec extends TupleCodec {
     }
     if (column instanceof DecimalVector decimals) {
       return decimals.scales[row] == DecimalVector.WIDE
-          ? 2 * Varints.MAX_BYTES + decimals.get(row).precision()
+          ? 2 * Varints.MAX_BYTES + decimals.getOrStandIn(row).precision()
           : 1 + Varints.MAX_BYTES;
     }
     if (column instanceof ObjectVector objects && objects.values[row] instanceof Vector array) {
@@ -146,6 +150,10 @@ public final class RowCodec extends TupleCodec {
       if (decimals.scales[row] != DecimalVector.WIDE) {
         at = Varints.write(data, at, decimals.scales[row]);
         return Varints.write(data, at, decimals.unscaled[row]);
+      }
+      if (!decimals.isFinite(row)) {
+        return Varints.write(
+            data, Varints.write(data, at, NON_FINITE), decimals.nonFinite(row).digit());
       }
       BigDecimal wide = decimals.get(row);
       byte[] digits = wide.unscaledValue().toByteArray();
@@ -203,7 +211,10 @@ public final class RowCodec extends TupleCodec {
     if (into instanceof DecimalVector decimals) {
       long second = Varints.read(data, at);
       int next = Varints.skip(data, at);
-      if (head >= 0) {
+      if (head == NON_FINITE) {
+        decimals.add(NonFinite.ofDigit(second).standIn());
+        return next;
+      } else if (head >= 0) {
         decimals.add(second, (int) head);
         return next;
       }

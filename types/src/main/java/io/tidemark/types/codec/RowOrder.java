@@ -71,7 +71,7 @@ public final class RowOrder {
         return Long.compare(x, y);
       }
     }
-    return a.get(aRow).compareTo(b.get(bRow));
+    return a.getOrStandIn(aRow).compareTo(b.getOrStandIn(bRow));
   }
 
   public static int compareBytes(BytesVector a, int aRow, BytesVector b, int bRow) {

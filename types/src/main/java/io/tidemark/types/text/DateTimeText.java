@@ -9,6 +9,7 @@ import io.tidemark.types.Timestamps;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,8 +27,7 @@ final class DateTimeText {
             | \\s* (?<zone> Z | UTC | GMT | [A-Z]+/[A-Z_/-]+ ) )?
           (?<era2> \\s+ (?:BC|AD) )?
           """);
-  private static final Set<String> SPECIAL_VALUES =
-      Set.of("infinity", "+infinity", "-infinity", "now", "today", "tomorrow", "yesterday");
+  private static final Set<String> SPECIAL_VALUES = Set.of("now", "today", "tomorrow", "yesterday");
   private static final int MAX_TEXT_BYTES = 40;
 
   /** A local day and time, and how far its zone is ahead of UTC. */
@@ -40,9 +40,20 @@ final class DateTimeText {
         to - from == IsoTimestamps.DATE_BYTES
             ? IsoTimestamps.day(utf8, from)
             : IsoTimestamps.OTHER_FORM;
-    return day != IsoTimestamps.OTHER_FORM
-        ? day
-        : Timestamps.date(read(SqlType.DATE, TextFormat.string(utf8, from, to), Zone.UTC).day());
+    if (day != IsoTimestamps.OTHER_FORM) {
+      return day;
+    }
+    String text = TextFormat.string(utf8, from, to);
+    return infinityIn(text)
+        .orElseGet(() -> Timestamps.date(read(SqlType.DATE, text, Zone.UTC).day()));
+  }
+
+  private static OptionalLong infinityIn(String text) {
+    return switch (text.trim().toLowerCase(Locale.ROOT)) {
+      case "infinity", "+infinity" -> OptionalLong.of(Timestamps.INFINITY);
+      case "-infinity" -> OptionalLong.of(-Timestamps.INFINITY);
+      default -> OptionalLong.empty();
+    };
   }
 
   static long parseTimestamp(SqlType type, byte[] utf8, int from, int to, Zone zone) {
@@ -53,9 +64,13 @@ final class DateTimeText {
           ? micros
           : zone.toInstant(micros);
     }
-    Reading reading = read(type, TextFormat.string(utf8, from, to), zone);
-    return Timestamps.timestamp(
-        reading.day(), reading.micros() - (zoned ? reading.offsetMicros() : 0));
+    String text = TextFormat.string(utf8, from, to);
+    return infinityIn(text)
+        .orElseGet(() -> {
+          Reading reading = read(type, text, zone);
+          return Timestamps.timestamp(
+              reading.day(), reading.micros() - (zoned ? reading.offsetMicros() : 0));
+        });
   }
 
   private static Reading read(SqlType type, String text, Zone zone) {
@@ -141,6 +156,10 @@ final class DateTimeText {
   }
 
   static void format(SqlType type, long stored, Zone zone, BytesVector into) {
+    if (!Timestamps.isFinite(stored)) {
+      into.add(stored > 0 ? "infinity" : "-infinity");
+      return;
+    }
     boolean zoned = type.kind() == SqlType.Kind.TIMESTAMPTZ;
     int offset = zoned ? zone.offsetAt(stored) : 0;
     long value = stored + offset * Timestamps.MICROS_PER_SECOND;

@@ -6,6 +6,7 @@ import ch.randelshofer.fastdoubleparser.JavaFloatParser;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
+import io.tidemark.types.NonFinite;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -21,6 +22,7 @@ final class NumberText {
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?([0-9]++\\.?[0-9]*+|\\.[0-9]++)([eE][+-]?[0-9]++)?");
   private static final Pattern NOT_FINITE = Pattern.compile("(?i)[+-]?(nan|inf|infinity)");
+  private static final Pattern NUMERIC_NOT_FINITE = Pattern.compile("(?i)nan|[+-]?inf(inity)?");
   private static final Pattern ZERO = Pattern.compile("[-+0.]*([eE].*)?");
   private static final int MAX_COMPACT_DIGITS = 18;
   private static final int MAX_COMPACT_TEXT_BYTES = 22;
@@ -65,7 +67,11 @@ final class NumberText {
 
   static void parseNumeric(SqlType type, byte[] utf8, int from, int to, DecimalVector into) {
     if (!addCompact(utf8, from, to, into)) {
-      into.add(Decimals.rounded(type, parseNumeric(TextFormat.string(utf8, from, to))));
+      String text = TextFormat.string(utf8, from, to);
+      into.add(
+          NUMERIC_NOT_FINITE.matcher(text.trim()).matches()
+              ? NonFinite.of(parseFloat(SqlType.DOUBLE, text)).standIn()
+              : Decimals.rounded(type, parseNumeric(text)));
     }
     // The row counts only once it has passed, so that a failure appends nothing.
     into.size--;
@@ -98,9 +104,6 @@ final class NumberText {
 
   private static BigDecimal parseNumeric(String text) {
     String number = text.trim();
-    if (NOT_FINITE.matcher(number).matches()) {
-      throw SqlException.unsupported("numeric " + number);
-    }
     if (!NUMBER.matcher(number).matches()) {
       throw TextFormat.invalid(SqlState.INVALID_TEXT_REPRESENTATION, SqlType.NUMERIC, text);
     }
@@ -160,7 +163,9 @@ final class NumberText {
   }
 
   static void format(DecimalVector vector, int row, BytesVector into) {
-    if (vector.scales[row] == DecimalVector.WIDE) {
+    if (!vector.isFinite(row)) {
+      into.add(vector.nonFinite(row).toString());
+    } else if (vector.scales[row] == DecimalVector.WIDE) {
       into.add(vector.get(row).toPlainString());
     } else {
       format(vector.unscaled[row], vector.scales[row], into);

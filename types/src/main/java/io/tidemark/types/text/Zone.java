@@ -74,11 +74,13 @@ public final class Zone {
   }
 
   public long toLocal(long instant) {
-    return shifted(instant, offsetAt(instant));
+    return Timestamps.isFinite(instant) ? shifted(instant, offsetAt(instant)) : instant;
   }
 
   public long toInstant(long local) {
-    return utc ? local : shifted(local, -offsetOf(Timestamps.toDateTime(local)));
+    return (utc || !Timestamps.isFinite(local))
+        ? local
+        : shifted(local, -offsetOf(Timestamps.toDateTime(local)));
   }
 
   private static Instant second(long instant) {

@@ -57,7 +57,7 @@ class TextFormatTest {
   void aRefusedValueAppendsNothing() {
     assertRefused(SqlType.numeric(4, 2), "99.995", SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
     assertRefused(SqlType.NUMERIC, "1e999999999999", SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
-    assertRefused(SqlType.NUMERIC, "NaN", SqlState.FEATURE_NOT_SUPPORTED);
+    assertRefused(SqlType.numeric(4, 2), "Infinity", SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
     assertRefused(SqlType.INTEGER, "2147483648", SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
     assertRefused(SqlType.TEXT, "a\0b", SqlState.CHARACTER_NOT_IN_REPERTOIRE);
     assertRefused(

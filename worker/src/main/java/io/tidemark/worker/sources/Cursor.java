@@ -1,12 +1,12 @@
 package io.tidemark.worker.sources;
 
-import io.tidemark.plan.WantedColumns;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.NeededDeletes;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.WantedColumns;
 import java.util.BitSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
