@@ -90,3 +90,4 @@ select distinct unnest(n) from doc order by 1 limit 2
 select sum(unnest(n)) from doc
 select case when true then unnest(n) end from doc
 select * from unnest(1)
+select '{"q":1,"p":2,"o":3,"n":4,"m":5,"l":6,"k":7,"j":8,"i":9,"h":0,"g":1,"f":2,"e":3,"d":4,"c":5,"\tb":6,"ab":{"z":1,"y":2,"z":3},"\u0071":7,"\"":8}'::jsonb

@@ -37,6 +37,14 @@ public enum NonFinite {
     return digit < 0 ? MINUS_INFINITY : digit == 1 ? INFINITY : NAN;
   }
 
+  /** Adds two numerics, of which any may be a stand-in. */
+  public static BigDecimal add(BigDecimal a, BigDecimal b) {
+    if (a.scale() != SCALE && b.scale() != SCALE) {
+      return a.add(b);
+    }
+    return of((a.scale() == SCALE ? of(a).value : 0) + (b.scale() == SCALE ? of(b).value : 0)).standIn();
+  }
+
   /** Returns the unscaled value of its stand-in. */
   public int digit() {
     return digit;

@@ -1,5 +1,7 @@
 package io.tidemark.expression.function;
 
+import java.util.stream.Stream;
+import io.tidemark.types.ObjectVector;
 import static io.tidemark.types.SqlType.INTEGER;
 import static io.tidemark.types.SqlType.JSON;
 import static io.tidemark.types.SqlType.JSONB;
@@ -43,7 +45,7 @@ final class JsonAccess {
       String prefix = type.equals(JSON) ? "json" : "jsonb";
       addFinder(registry, "->", List.of(type, TEXT), JsonAccess::field);
       addFinder(registry, "->", List.of(type, INTEGER), a -> element(type, a));
-      addFinder(registry, "#>", List.of(type, TEXTS), a -> follow(a.json(0), steps(a.array(1))));
+      addFinder(registry, "#>", List.of(type, TEXTS), a -> follow(a, (BytesVector) a.array(1)));
       registry.addGeneric(prefix + "_extract_path", types -> extractPath(type, type, types));
       registry.addGeneric(prefix + "_extract_path_text", types -> extractPath(type, TEXT, types));
       registry.add(prefix + "_typeof", List.of(type), TEXT, a -> nameOf(a.json(0)));
@@ -56,22 +58,14 @@ final class JsonAccess {
       addRows(registry, "(json elements)", type, JsonAccess::elements);
       addRows(registry, "(json names)", type, json -> members(json, Json.Member::name));
       addRows(registry, "(json values)", type, json -> members(json, Json.Member::value));
-      registry.add(
-          "(json record field)",
-          List.of(type, TEXT),
-          type,
-          a -> {
-            require(Json.Type.OBJECT, "make a record of", a.json(0));
-            Json field = field(a);
-            return field == null || field.type() == Json.Type.NULL ? null : field;
-          });
+      addFinder(registry, "(json record field)", List.of(type, TEXT), JsonAccess::recordField);
     }
-    registry.add("[]", List.of(JSONB, TEXT), JSONB, a -> follow(a.json(0), List.of(a.bytes(1))));
+    registry.add("[]", List.of(JSONB, TEXT), JSONB, a -> follow(a, path(Stream.of(a.bytes(1)))));
     registry.add(
         "[]",
         List.of(JSONB, INTEGER),
         JSONB,
-        a -> follow(a.json(0), List.of(Long.toString(a.integer(1)).getBytes(UTF_8))));
+        a -> follow(a, path(Stream.of(Long.toString(a.integer(1)).getBytes(UTF_8)))));
   }
 
   /** Adds an operator, and the one with a further {@code >} that gives text. */
@@ -106,9 +100,19 @@ final class JsonAccess {
   }
 
   private static @Nullable Json field(Arguments a) {
-    BytesVector names = (BytesVector) a.vector(1);
-    int start = names.starts[a.row()];
-    return a.json(0).field(names.data, start, start + names.lengths[a.row()]);
+    return field(a, a.json(0), (BytesVector) a.vector(1), a.row());
+  }
+
+  private static @Nullable Json field(Arguments a, Json object, BytesVector names, int row) {
+    int start = names.starts[row];
+    boolean normalized = a.vector(0) instanceof ObjectVector;
+    return object.field(names.data, start, start + names.lengths[row], normalized);
+  }
+
+  private static @Nullable Json recordField(Arguments a) {
+    require(Json.Type.OBJECT, "make a record of", a.json(0));
+    Json field = field(a);
+    return field == null || field.type() == Json.Type.NULL ? null : field;
   }
 
   /** As in PostgreSQL, a scalar jsonb is its own first and last element. */
@@ -144,7 +148,7 @@ final class JsonAccess {
         parameters,
         result,
         a -> {
-          Json found = follow(a.json(0), IntStream.range(1, a.count()).mapToObj(a::bytes).toList());
+          Json found = follow(a, path(IntStream.range(1, a.count()).mapToObj(a::bytes)));
           return result.equals(TEXT) ? textOf(found) : found;
         });
   }
@@ -167,13 +171,22 @@ final class JsonAccess {
     return INDEX.matcher(text).matches() ? Integer.valueOf(text.strip()) : null;
   }
 
-  private static @Nullable Json follow(Json start, @Nullable List<byte[]> path) {
-    Json json = start;
-    for (int i = 0; path != null && json != null && i < path.size(); i++) {
-      Integer index = json.type() == Json.Type.ARRAY ? indexOf(path.get(i)) : null;
-      json = index == null ? json.field(path.get(i)) : json.element(index);
+  private static BytesVector path(Stream<byte[]> steps) {
+    BytesVector path = new BytesVector();
+    steps.forEach(path::add);
+    return path;
+  }
+
+  private static @Nullable Json follow(Arguments a, BytesVector path) {
+    Json json = a.json(0);
+    for (int i = 0; json != null && i < path.size; i++) {
+      if (path.isNull(i)) {
+        return null;
+      }
+      Integer index = json.type() == Json.Type.ARRAY ? indexOf(path.bytes(i)) : null;
+      json = index == null ? field(a, json, path, i) : json.element(index);
     }
-    return path == null ? null : json;
+    return json;
   }
 
   private static byte @Nullable [] textOf(@Nullable Json json) {

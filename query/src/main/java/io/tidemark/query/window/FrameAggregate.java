@@ -1,5 +1,6 @@
 package io.tidemark.query.window;
 
+import io.tidemark.types.NonFinite;
 import io.tidemark.plan.WindowCall;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
@@ -75,10 +76,10 @@ final class FrameAggregate<T> implements WindowFunction {
               value,
               frame,
               value.values instanceof DecimalVector decimals
-                  ? position -> decimals.get(value.row(position))
+                  ? position -> decimals.getOrStandIn(value.row(position))
                   : position -> BigDecimal.valueOf(value.integer(position)),
-              BigDecimal::add,
-              (total, out) -> ((DecimalVector) out).add(Decimals.checked(total)),
+              NonFinite::add,
+              (total, out) -> ((DecimalVector) out).add(total.scale() == NonFinite.SCALE ? total : Decimals.checked(total)),
               null);
       case REAL, DOUBLE ->
           new FrameAggregate<Double>(

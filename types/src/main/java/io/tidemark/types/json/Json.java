@@ -85,8 +85,12 @@ public final class Json {
     return length() == bytes.length ? this : of(Arrays.copyOfRange(bytes, from, to));
   }
 
-  /** Returns the last field of that name, or null if there is none or this is no object. */
-  public @Nullable Json field(byte[] name, int nameFrom, int nameTo) {
+  /**
+   * Returns the last field of that name, or null if there is none or this is no object.
+   *
+   * @param unique whether no name occurs twice, as in a jsonb
+   */
+  public @Nullable Json field(byte[] name, int nameFrom, int nameTo, boolean unique) {
     Json found = null;
     for (int at = bytes[from] == '{' ? next(from) : to; at < to - 1; ) {
       int nameEnd = stringEnd(at);
@@ -94,6 +98,9 @@ public final class Json {
       int end = valueEnd(start);
       if (spells(at, nameEnd, name, nameFrom, nameTo)) {
         found = new Json(bytes, start, end);
+        if (unique) {
+          break;
+        }
       }
       at = next(skipSpace(end));
     }
@@ -101,7 +108,7 @@ public final class Json {
   }
 
   public @Nullable Json field(byte[] name) {
-    return field(name, 0, name.length);
+    return field(name, 0, name.length, false);
   }
 
   /** Returns an array's element, counted from 0 or else from the end, or null if there is none. */
@@ -192,16 +199,27 @@ public final class Json {
 
   private int valueEnd(int start) {
     int at = start;
-    for (int depth = 0; ; ) {
-      byte b = bytes[at];
-      if (b == '"') {
-        at = stringEnd(at);
-      } else if (depth == 0 && (b == ',' || b == ']' || b == '}' || isSpace(b))) {
-        return at;
-      } else {
-        depth += b == '[' || b == '{' ? 1 : b == ']' || b == '}' ? -1 : 0;
+    if (bytes[at] != '"' && !opens(bytes[at])) {
+      while (bytes[at] > ' ' && bytes[at] != ',' && !closes(bytes[at])) {
         at++;
       }
+      return at;
     }
+    int depth = 0;
+    do {
+      byte b = bytes[at];
+      depth += opens(b) ? 1 : closes(b) ? -1 : 0;
+      at = b == '"' ? stringEnd(at) : at + 1;
+    } while (depth > 0);
+    return at;
+  }
+
+  /** A bracket and a brace differ in one bit. */
+  private static boolean opens(byte b) {
+    return (b | ' ') == '{';
+  }
+
+  private static boolean closes(byte b) {
+    return (b | ' ') == '}';
   }
 }

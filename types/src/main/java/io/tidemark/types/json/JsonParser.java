@@ -22,20 +22,14 @@ public final class JsonParser {
   public static final int MAX_DEPTH = 200;
 
   /** Exponents that are written out may add this many digits, besides a multiple of the text. */
-  private static final int FREE_DIGITS = 8 << 10;
+  private static final int FREE_DIGITS = 2 << 10;
 
   private static final int DIGITS_PER_BYTE = 8;
-
-  /** A field that has been written, with the text of its name. */
-  private record Field(byte[] name, int start, int end) {}
-
-  private static final Comparator<Field> BY_NAME =
-      Comparator.<Field>comparingInt(field -> field.name.length)
-          .thenComparing(Field::name, Arrays::compareUnsigned);
 
   private final byte[] text;
   private final int end;
   private final @Nullable JsonWriter out;
+  private final WrittenFields fields = new WrittenFields();
   private int at;
   private long digitsLeft;
 
@@ -119,58 +113,40 @@ public final class JsonParser {
 
   private void object(int depth) {
     expect('{');
-    List<Field> fields = new ArrayList<>();
+    int first = fields.count();
     if (peek() != '}') {
       do {
         if (peek() != '"') {
           throw invalid("a name in double quotes is expected");
         }
-        int name = at;
         int start = out == null ? 0 : out.size;
-        string();
-        int nameEnd = at;
+        boolean escapes = string();
+        int nameEnd = out == null ? 0 : out.size;
         if (!separator(':')) {
           throw invalid("\":\" is expected");
         }
         value(depth);
         if (out != null) {
-          fields.add(new Field(JsonStrings.unescape(text, name + 1, nameEnd - 1), start, out.size));
+          fields.add(start, nameEnd, out.size, escapes);
         }
       } while (separator(','));
     }
-    if (out != null && fields.size() > 1) {
-      sort(fields, out);
+    if (out != null) {
+      fields.sortFrom(first, out);
     }
     expect('}');
   }
 
-  private static void sort(List<Field> fields, JsonWriter out) {
-    int start = fields.getFirst().start;
-    byte[] written = Arrays.copyOfRange(out.bytes, start, out.size);
-    out.size = start;
-    fields.sort(BY_NAME);
-    for (int i = 0; i < fields.size(); i++) {
-      Field field = fields.get(i);
-      if (i + 1 == fields.size() || !Arrays.equals(field.name, fields.get(i + 1).name)) {
-        if (out.size > start) {
-          out.raw(',').raw(' ');
-        }
-        out.raw(written, field.start - start, field.end - start);
-      }
-    }
-  }
-
-  private void string() {
+  /** Returns whether it has escapes. */
+  private boolean string() {
     int quote = at++;
     boolean escapes = false;
-    while (at < end && text[at] != '"') {
+    for (at = plainEnd(at); at < end && text[at] != '"'; at = plainEnd(at)) {
       if (text[at] == '\\') {
         escapes = true;
         escape();
-      } else if (text[at] >= 0 && text[at] < ' ') {
-        throw invalid("a control character in a string must be escaped");
       } else {
-        at++;
+        throw invalid("a control character in a string must be escaped");
       }
     }
     if (at++ >= end) {
@@ -181,6 +157,15 @@ public final class JsonParser {
     } else if (out != null) {
       out.raw(text, quote, at);
     }
+    return escapes;
+  }
+
+  private int plainEnd(int from) {
+    int i = from;
+    while (i < end && text[i] != '"' && text[i] != '\\' && (text[i] & 0xe0) != 0) {
+      i++;
+    }
+    return i;
   }
 
   private void escape() {

@@ -137,8 +137,7 @@ public final class RowFunctions {
                       ? "(json elements)"
                       : "(json elements) as text",
                   json);
-          default ->
-              typing.call("#>>", json, new Expr.Literal("{}", SqlType.arrayOf(SqlType.TEXT)));
+          default -> typing.call("(json record field)>", object, name);
         };
     boolean limited = field.type().kind() == SqlType.Kind.VARCHAR;
     return new Output(
