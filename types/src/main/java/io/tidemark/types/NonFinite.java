@@ -42,7 +42,8 @@ public enum NonFinite {
     if (a.scale() != SCALE && b.scale() != SCALE) {
       return a.add(b);
     }
-    return of((a.scale() == SCALE ? of(a).value : 0) + (b.scale() == SCALE ? of(b).value : 0)).standIn();
+    return of((a.scale() == SCALE ? of(a).value : 0) + (b.scale() == SCALE ? of(b).value : 0))
+        .standIn();
   }
 
   /** Returns the unscaled value of its stand-in. */

@@ -50,8 +50,16 @@ sealed interface LogicalType {
   }
 
   record Date() implements Temporal {
+    /** Debezium writes these days, which no real date has. */
+    private static final long INFINITY = LocalDate.of(5_877_611, 6, 21).toEpochDay();
+
+    private static final long MINUS_INFINITY = LocalDate.of(-5_877_611, 6, 22).toEpochDay();
+
     @Override
     public String text(long count) {
+      if (count == INFINITY || count == MINUS_INFINITY) {
+        return count > 0 ? "infinity" : "-infinity";
+      }
       return LocalDate.ofEpochDay(count).toString();
     }
   }
@@ -64,7 +72,10 @@ sealed interface LogicalType {
 
     @Override
     public String text(long count) {
-      if (count == INFINITY || count == MINUS_INFINITY) {
+      // Debezium also writes a local time as an end of a long's range, which no real one reaches.
+      boolean atEnd =
+          local && unit != NANOSECONDS && (count == Long.MAX_VALUE || count == Long.MIN_VALUE);
+      if (count == INFINITY || count == MINUS_INFINITY || atEnd) {
         return count > 0 ? "infinity" : "-infinity";
       }
       long perSecond = unit.convert(1, SECONDS);

@@ -99,7 +99,8 @@ public final class JsonDecoder {
     Map<Integer, PathTree> documents = PathTree.byColumn(columns, wanted);
     // A document that is not built would be taken for a missing one.
     documents.keySet().removeAll(defaults.keySet());
-    shapes = new ShapeLearner(new ShapeDraft.Target(names, types, vectors, skipped, documents, values));
+    shapes =
+        new ShapeLearner(new ShapeDraft.Target(names, types, vectors, skipped, documents, values));
   }
 
   /** Adds the event as a row and returns null, or returns why it cannot be read. */

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param defaults by column, the text of its value in an event that lacks the field
  * @param jsonInStrings whether a string for a json or a jsonb holds its text, as Debezium's does
  */
-public record ValueParser(@Nullable TimeUnit timestampUnit, Map<String, String> defaults, boolean jsonInStrings) {
+public record ValueParser(
+    @Nullable TimeUnit timestampUnit, Map<String, String> defaults, boolean jsonInStrings) {
   public static final ValueParser DEFAULT = new ValueParser(null);
 
   /** The limits keep arithmetic on a number cheap. */

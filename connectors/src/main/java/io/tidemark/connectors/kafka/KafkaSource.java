@@ -1,11 +1,11 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.plan.WantedColumns;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;

@@ -1,6 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.plan.WantedColumns;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.avro.Registry;
@@ -13,6 +12,7 @@ import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.WantedColumns;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;

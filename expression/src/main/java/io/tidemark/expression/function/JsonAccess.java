@@ -1,7 +1,5 @@
 package io.tidemark.expression.function;
 
-import java.util.stream.Stream;
-import io.tidemark.types.ObjectVector;
 import static io.tidemark.types.SqlType.INTEGER;
 import static io.tidemark.types.SqlType.JSON;
 import static io.tidemark.types.SqlType.JSONB;
@@ -10,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.expression.CastContext;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -22,6 +21,7 @@ import java.util.Locale;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

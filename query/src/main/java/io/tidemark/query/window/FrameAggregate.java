@@ -1,12 +1,12 @@
 package io.tidemark.query.window;
 
-import io.tidemark.types.NonFinite;
 import io.tidemark.plan.WindowCall;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.Interval;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.NonFinite;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -79,7 +79,9 @@ final class FrameAggregate<T> implements WindowFunction {
                   ? position -> decimals.getOrStandIn(value.row(position))
                   : position -> BigDecimal.valueOf(value.integer(position)),
               NonFinite::add,
-              (total, out) -> ((DecimalVector) out).add(total.scale() == NonFinite.SCALE ? total : Decimals.checked(total)),
+              (total, out) ->
+                  ((DecimalVector) out)
+                      .add(total.scale() == NonFinite.SCALE ? total : Decimals.checked(total)),
               null);
       case REAL, DOUBLE ->
           new FrameAggregate<Double>(

@@ -3,7 +3,9 @@ package io.tidemark.types.json;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** Where the fields of the open objects lie in a writer, so that each object can be put in order. */
+/**
+ * Where the fields of the open objects lie in a writer, so that each object can be put in order.
+ */
 final class WrittenFields {
   private static final int START = 0;
   private static final int NAME_END = 1;
