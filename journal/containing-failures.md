@@ -33,6 +33,15 @@ A view that has asked for much in one stage, at once or in pieces, is refused mo
 store could leave a shard that cannot be undone. A file that names the view at work would survive the exit, but would also blame
 the busiest view for every `kill -9`, and wrongly suspending the main job is worse than the fault.
 
+## Views that are slow, or fill the disk
+Every view's steps are timed on each lane, and the thread's CPU time says how much of that was work (`Overruns`). Wall time alone would blame views for
+pauses and busy machines. The coordinator's view of who holds an epoch back was no use for the same reason. There is no limit that suspends a view at
+once, however long it takes: a ranking that reads its input again may need many seconds, once, and would need them again after a rollback.
+
+A view that fills the disk is not suspended, since that frees nothing and costs its state. Its sources wait instead (`DiskHogs`), early enough
+that the rest of the disk serves the others. Views that share a source with it wait too. A disk that is really full still stops all sources, since
+every epoch needs the log.
+
 ## Rows
 A limit on time, or on a batch's bytes, would let an insertion pass and its retraction fail. So each limit is a function of the row's
 arguments. A fixed limit does not work either: 500 kB of text is a fair input to `replace`, and 15 MB made from one integer is not.

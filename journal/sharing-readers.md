@@ -66,7 +66,7 @@ A profile showed the leader instead. For each partition that it might move, it s
 - At low rates a fetch's fixed cost dominates. `bench sources --rate 400000` on a very busy machine, one run each, gave 1,670 to 3,190 ns an event as they arrive against
   1,350 to 1,730 at d2c1bdf, and 390 to 440 against 290 to 390 on a backlog. That is one lane, so it fetches every 20 ms where it fetched every 50; a worker with several
   lanes fetches less often than before. Two fetches an epoch instead of four would save about half of that cost. I have not measured what it does to freshness.
-- Snappy without Kafka's usual framing is unpacked whole by its library, outside the budget. It shrinks text at most about twenty times.
+- Snappy without Kafka's usual framing is unpacked whole by its library, so its stated length is granted first. A streaming decoder would need a window, and Go's encoders refer back over the whole batch.
 
 ## A worker that cannot reach Kafka
 

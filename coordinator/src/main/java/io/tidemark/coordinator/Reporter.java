@@ -1,5 +1,7 @@
 package io.tidemark.coordinator;
 
+import org.jspecify.annotations.Nullable;
+import io.tidemark.coordinator.epochs.Backpressure;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.epochs.SourceWatch;
 import io.tidemark.coordinator.placement.Leavers;
@@ -59,6 +61,7 @@ final class Reporter {
 
   void accept(NodeId worker, ToCoordinator.StorageStatus status) {
     storage.put(worker, status);
+    workers.accept(worker, status);
   }
 
   ClusterReport report(ClusterState state, Leader leader, List<NodeId> coordinators) {
@@ -201,7 +204,7 @@ final class Reporter {
     return new NodeReport(node, roles, state, node.equals(self), led, inSync, detail);
   }
 
-  private static SourceReport source(
+  private SourceReport source(
       Relation.Source source, ClusterState state, SourceWatch watch) {
     SourceProgress progress = state.history().latest().sources().get(source.id());
     String stopped = state.whyStopped(source.id());
@@ -216,8 +219,20 @@ final class Reporter {
         String obstacle = source.paused() ? null : watch.obstacle(source.id());
         yield obstacle != null
             ? new SourceReport(source.name(), "unreachable", lag, obstacle)
-            : new SourceReport(source.name(), source.paused() ? "paused" : "running", lag, null);
+            : new SourceReport(source.name(), source.paused() ? "paused" : "running", lag, whyHeld(source, state));
       }
     };
+  }
+
+  private @Nullable String whyHeld(Relation.Source source, ClusterState state) {
+    Catalog catalog = state.history().newestCatalog();
+    return Backpressure.forDisk(workers.diskHogs(), catalog, state.history().latest())
+            .holds(source.id())
+        ? "it waits, since a disk is nearly full and this grows fast: "
+            + workers.diskHogs().stream()
+                .flatMap(id -> catalog.find(id).stream())
+                .map(Relation::name)
+                .collect(Collectors.joining(", "))
+        : null;
   }
 }

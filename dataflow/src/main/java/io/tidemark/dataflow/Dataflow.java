@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
@@ -46,6 +47,12 @@ public interface Dataflow {
 
   /** Names the operator that {@link #runStage} is in, for diagnosis from any thread. */
   String operatorAtWork();
+
+  /** Returns the view that has taken the most time since the last call, if any took much. */
+  @Nullable Busiest takeBusiest();
+
+  /** A view, and how long it has been at work. */
+  record Busiest(RelationId view, long nanos) {}
 
   /** Returns roughly how many bytes {@link #flush} would hand over. */
   long pendingBytes();

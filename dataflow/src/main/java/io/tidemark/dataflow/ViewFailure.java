@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import io.tidemark.types.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.SkippedRows;
@@ -28,6 +29,11 @@ public final class ViewFailure extends RuntimeException {
     return thrown instanceof ViewFailure || thrown instanceof StorageFailure
         ? (RuntimeException) thrown
         : new ViewFailure(view, thrown);
+  }
+
+  /** Fails a view that has thrown nothing. */
+  public static ViewFailure because(RelationId view, String reason) {
+    return new ViewFailure(view, new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, reason));
   }
 
   /** Returns the view or upsert source that failed. */

@@ -7,4 +7,9 @@ public interface Clock {
 
   /** Returns wall time in milliseconds since 1970. It may jump either way. */
   long wallMillis();
+
+  /** Returns the CPU time that the calling thread has used, or 0 where no work takes any. */
+  default long threadCpuNanos() {
+    return 0;
+  }
 }

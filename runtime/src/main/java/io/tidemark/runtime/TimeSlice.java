@@ -19,9 +19,14 @@ public final class TimeSlice {
       long nanos = System.nanoTime();
       if (nanos - thread.checkedNanos > CHECK_NANOS) {
         thread.checkedNanos = nanos;
-        var _ = HeavyThread.THREADS.getCurrentThreadCpuTime();
+        var _ = cpuNanos();
       }
     }
+  }
+
+  /** Returns the CPU time that the calling thread has used. */
+  public static long cpuNanos() {
+    return HeavyThread.THREADS.getCurrentThreadCpuTime();
   }
 
   /** The only kind of thread on which {@link #check} has an effect. */

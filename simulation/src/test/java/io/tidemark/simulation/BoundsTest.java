@@ -111,6 +111,37 @@ class BoundsTest {
     assertThat(staleness("balances")).isLessThan(Duration.ofSeconds(2));
   }
 
+  @Test
+  void aViewThatIsFillingTheDisksHoldsOnlyItsOwnSource() {
+    await(session().define("CREATE MATERIALIZED VIEW cashed AS SELECT count(*) FROM cheques"));
+    await(
+        session()
+            .define(
+                """
+                CREATE MATERIALIZED VIEW hog AS
+                SELECT payer, payee, amount, repeat(md5(amount::text), 60) FROM wires\
+                """));
+    underLoad(Duration.ofSeconds(40));
+    simulation.nodes().forEach(node -> node.disk().setCapacity(node.disk().usedBytes() * 2));
+
+    for (int i = 0; i < 90; i++) {
+      bank.logs.get("cheques").append(simulation.random(), START_MILLIS + simulation.now().toMillis());
+      underLoad(Duration.ofSeconds(1));
+    }
+    assertThat(staleness("hog")).isGreaterThan(Duration.ofSeconds(10));
+    assertThat(staleness("cashed")).isLessThan(Duration.ofSeconds(2));
+    String held = "SELECT name, error FROM tidemark.sources WHERE error IS NOT NULL";
+    assertThat(await(session().query(held, await(session().latest()))))
+        .singleElement()
+        .asString()
+        .startsWith("wires it waits")
+        .endsWith("hog");
+
+    await(session().define("DROP MATERIALIZED VIEW hog"));
+    underLoad(Duration.ofSeconds(30));
+    assertThat(staleness("balances")).isLessThan(Duration.ofSeconds(2));
+  }
+
   private void underLoad(Duration length) {
     for (long left = length.toMillis(); left > 0; left -= 100) {
       for (int i = 0; i < 20; i++) {

@@ -3,5 +3,5 @@ package io.tidemark.worker;
 import io.tidemark.runtime.Loop;
 import io.tidemark.worker.sources.SharedIntake;
 
-/** One of the threads that run the dataflow, with the source readers that all of them share. */
-public record Lane(Loop loop, SharedIntake intake) {}
+/** One of the threads that run the dataflow, with what all of them share. */
+public record Lane(Loop loop, SharedIntake intake, Overruns overruns) {}

@@ -114,9 +114,10 @@ public final class Worker {
     reports =
         new StatusReports(platform.clock(), control, uplink, settings, utilisation, this::standing);
     SharedIntake intake = new SharedIntake(connectors, platform.clock(), settings.lanes());
+    Overruns overruns = new Overruns(platform.clock());
     lanes =
         IntStream.range(0, settings.lanes())
-            .mapToObj(i -> new Lane(utilisation.measure(platform.newLaneLoop("lane-" + i)), intake))
+            .mapToObj(i -> new Lane(utilisation.measure(platform.newLaneLoop("lane-" + i)), intake, overruns))
             .toList();
     random = platform.newRandom();
     copyRandom = platform.newRandom();

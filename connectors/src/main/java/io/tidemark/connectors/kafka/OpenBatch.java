@@ -17,16 +17,37 @@ final class OpenBatch implements AutoCloseable {
   /** How many records have not been passed yet. */
   int remaining;
 
+  /** How often another batch has been refused memory since this one was last read. */
+  int refusals;
+
   private final BufferSupplier buffers;
+  private final ReadBudget.Account account;
+  private long grantedBytes;
   private final InputStream in;
 
   /** Bytes that were unpacked and put back. */
   private byte[] unread = NONE;
 
-  OpenBatch(DefaultRecordBatch batch, BufferSupplier buffers) {
+  /** Takes over some bytes of an account, and gives them back once it is closed. */
+  OpenBatch(
+      DefaultRecordBatch batch,
+      BufferSupplier buffers,
+      ReadBudget.Account account,
+      long grantedBytes) {
+    this.account = account;
+    this.grantedBytes = grantedBytes;
     this.buffers = buffers;
     remaining = batch.countOrNull();
-    in = batch.recordInputStream(buffers);
+    try {
+      in = batch.recordInputStream(buffers);
+    } catch (RuntimeException e) {
+      account.giveBack(grantedBytes);
+      throw e;
+    }
+  }
+
+  boolean hasGrant() {
+    return grantedBytes > 0;
   }
 
   /** Fills the array from an index on, and returns where the bytes end. */
@@ -54,6 +75,8 @@ final class OpenBatch implements AutoCloseable {
 
   @Override
   public void close() {
+    account.giveBack(grantedBytes);
+    grantedBytes = 0;
     try {
       in.close();
     } catch (IOException e) {

@@ -1,5 +1,9 @@
 package io.tidemark.connectors.kafka;
 
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +22,12 @@ final class ReadBudget {
 
   private static final int LEAST_OPEN_BATCHES = 4;
 
+  /** A decompressor that takes no more than this needs no grant. */
+  private static final long SMALL_BLOCK_BYTES = 256 << 10;
+
+  /** A batch that is being read is resumed sooner, and would have to be unpacked again. */
+  private static final int REFUSALS_UNTIL_CLOSED = 100;
+
   final ReceiveBuffers receiveBuffers;
 
   /** For batches that wait, still compressed. */
@@ -25,6 +35,9 @@ final class ReadBudget {
 
   /** For records that do not fit a lane's window, and the copies that decoding makes of them. */
   final Account largeRecords;
+
+  /** For blocks that are unpacked whole. */
+  private final Account blocks;
 
   private final long bytes;
   private final long mostOpenBatches;
@@ -39,6 +52,7 @@ final class ReadBudget {
     receiveBuffers = new ReceiveBuffers(bytes);
     fetched = new Account(bytes);
     largeRecords = new Account(bytes / 2);
+    blocks = new Account(bytes / 2);
     mostOpenBatches = Math.max(LEAST_OPEN_BATCHES, bytes / BYTES_PER_OPEN_BATCH);
   }
 
@@ -73,10 +87,37 @@ final class ReadBudget {
     return Math.min(MOST_BYTES_PER_READER, bytes / 2 / Math.max(1, readers));
   }
 
+  /** Opens a batch, or returns null if there is no memory for that now. */
+  @Nullable OpenBatch open(DefaultRecordBatch batch, BufferSupplier buffers) throws UnreadableLog {
+    long needed = SnappyBlocks.heapBytes(batch);
+    if (needed > 2 * bytes) {
+      throw new UnreadableLog(
+          "the snappy batch at offset %d takes %d MB to unpack, which needs nodes with more memory"
+              .formatted(batch.baseOffset(), needed >> 20));
+    }
+    long granted = needed <= SMALL_BLOCK_BYTES ? 0 : needed;
+    if (granted == 0 || blocks.tryTake(granted)) {
+      return new OpenBatch(batch, buffers, blocks, granted);
+    }
+    // One that rests at a horizon may wait for this very batch.
+    List<OpenBatch> idle = new ArrayList<>();
+    synchronized (this) {
+      for (OpenBatch other : resting) {
+        if (other.hasGrant() && ++other.refusals >= REFUSALS_UNTIL_CLOSED) {
+          idle.add(other);
+        }
+      }
+      idle.forEach(resting::remove);
+    }
+    idle.forEach(OpenBatch::close);
+    return null;
+  }
+
   /** Keeps a half-read batch open for as long as there is room. */
   void rest(OpenBatch batch) {
     OpenBatch evicted;
     synchronized (this) {
+      batch.refusals = 0;
       resting.add(batch);
       evicted = resting.size() > mostOpenBatches ? resting.removeFirst() : null;
     }

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import java.nio.BufferUnderflowException;
 import io.tidemark.connectors.SourceReader;
 import java.io.IOException;
 import java.time.Instant;
@@ -93,9 +94,15 @@ final class Slicer {
     OpenBatch open = budget.resume(order.resting());
     try {
       if (open == null) {
-        BufferSupplier buffers = spareBuffers == null ? BufferSupplier.create() : spareBuffers;
+        open =
+            budget.open(
+                order.batch(), spareBuffers == null ? BufferSupplier.create() : spareBuffers);
+        if (open == null) {
+          end = End.WAIT;
+          nextOffset = order.position();
+          return;
+        }
         spareBuffers = null;
-        open = new OpenBatch(order.batch(), buffers);
       }
       record.begin(order.batch(), window, open.fill(window, 0));
       end = cut(order, open, maxEvents);
@@ -107,7 +114,7 @@ final class Slicer {
         budget.rest(open);
         resting = open;
       }
-    } catch (IOException | KafkaException e) {
+    } catch (IOException | KafkaException | IllegalArgumentException | BufferUnderflowException e) {
       throw new UnreadableLog(
           "the batch at offset " + order.batch().baseOffset() + " cannot be decompressed", e);
     } finally {

@@ -14,13 +14,25 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * What waits for the views that have a lasting backlog. A published view holds its sources, which
+ * What waits for the views that have a lasting backlog, or that are filling a disk. A published view holds its sources, which
  * shows as their staleness. One that is still building holds its replays, and only those sources
  * that it has caught up with.
  */
-record Backpressure(Set<RelationId> held) {
-  static Backpressure of(Catalog catalog, CommittedEpoch latest) {
-    Backpressure all = new Backpressure(new HashSet<>());
+public record Backpressure(Set<RelationId> held) {
+  /** Holds the sources of some relations, unless no source would be left to gain from that. */
+  public static Backpressure forDisk(Set<RelationId> hogs, Catalog catalog, CommittedEpoch latest) {
+    Backpressure some = new Backpressure(new HashSet<>());
+    hogs.forEach(id -> catalog.find(id).ifPresent(hog -> some.hold(hog, catalog, latest)));
+    if (!hogs.isEmpty()
+        && catalog.sources().stream()
+            .allMatch(each -> some.holds(each.id()) || !catalog.hasPublishedReader(each.id()))) {
+      some.held.clear();
+    }
+    return some;
+  }
+
+  static Backpressure of(Catalog catalog, CommittedEpoch latest, Set<RelationId> diskHogs) {
+    Backpressure all = forDisk(diskHogs, catalog, latest);
     for (ViewError error : latest.errors()) {
       if (error.holdsSources() && !catalog.suspended().containsKey(error.view())) {
         catalog.find(error.view()).ifPresent(view -> all.hold(view, catalog, latest));
@@ -46,7 +58,7 @@ record Backpressure(Set<RelationId> held) {
     return offsets != null && live != null && !Arrays.equals(offsets, live.offsets());
   }
 
-  boolean holds(RelationId source) {
+  public boolean holds(RelationId source) {
     return held.contains(source);
   }
 

@@ -96,7 +96,7 @@ final class EpochPlanner {
     watch.follow(catalog);
     sources.keySet().removeIf(source -> catalog.find(source).isEmpty());
     SourceWatch.sourcesOf(catalog).forEach(this::discover);
-    backpressure = Backpressure.of(catalog, state.history().latest());
+    backpressure = Backpressure.of(catalog, state.history().latest(), workers.diskHogs());
 
     SortedMap<RelationId, Long> oldest = new TreeMap<>();
     sources.forEach((id, progress) -> {

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.placement;
 
+import io.tidemark.types.RelationId;
+import io.tidemark.protocol.ToCoordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.Placement;
@@ -40,6 +42,7 @@ public final class Workers {
 
   private final Clock clock;
   private final Network network;
+  private final DiskHogs diskHogs;
   private final Map<NodeId, Heard> heard = new HashMap<>();
   private final SortedSet<NodeId> known = new TreeSet<>();
   private @Nullable NodeId sequencer;
@@ -55,6 +58,19 @@ public final class Workers {
   public Workers(Clock clock, Network network) {
     this.clock = clock;
     this.network = network;
+    diskHogs = new DiskHogs(clock);
+  }
+
+  /** Returns the relations that are about to fill the disk of a worker that is up. */
+  public Set<RelationId> diskHogs() {
+    return diskHogs.on(this::isUp);
+  }
+
+  public void accept(NodeId worker, ToCoordinator.StorageStatus status) {
+    Heard last = heard.get(worker);
+    if (last != null) {
+      diskHogs.accept(worker, status, last.status.strain().freeDiskShare());
+    }
   }
 
   /** Follows the cluster's size. */

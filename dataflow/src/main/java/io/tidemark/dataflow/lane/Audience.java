@@ -79,13 +79,13 @@ final class Audience {
   void publish(Batch rows) {
     if (rows.size() > 0) {
       for (Route route : listening) {
-        HeapGuard.Account outer = HeapGuard.chargeTo(wiring.accountOf(route.view()));
+        RelationId outer = wiring.meter.charge(route.view());
         try {
           wiring.sender(route, rows.size()).accept(rows);
         } catch (RuntimeException | StackOverflowError e) {
           throw ViewFailure.blaming(route.view(), e);
         } finally {
-          HeapGuard.chargeTo(outer);
+          wiring.meter.charge(outer);
         }
         wiring.settle();
       }

@@ -124,13 +124,13 @@ public final class Lane implements Dataflow {
     for (int number = due.nextSetBit(0); number >= 0; number = due.nextSetBit(number + 1)) {
       Schedule.Task task = schedule.tasks().get(number);
       running = task;
-      HeapGuard.chargeTo(wiring.accountOf(task.view()));
+      wiring.meter.charge(task.view());
       try {
         unfinished.set(number, visit(task, shard, state, epoch));
       } catch (RuntimeException | StackOverflowError e) {
         throw ViewFailure.blaming(task.view(), e);
       } finally {
-        HeapGuard.chargeTo(null);
+        wiring.meter.charge(null);
       }
     }
     index.visited(stage, shard, epoch, unfinished);
@@ -315,6 +315,11 @@ public final class Lane implements Dataflow {
             .formatted(
                 task.node().getClass().getSimpleName().toLowerCase(Locale.ROOT),
                 task.graph().relation().name());
+  }
+
+  @Override
+  public @Nullable Busiest takeBusiest() {
+    return wiring.meter.takeBusiest();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Dataflow.Phase;
 import io.tidemark.dataflow.graph.Route;
@@ -35,6 +37,9 @@ record Loader(
     Dataflow.EpochContext epoch,
     int shard,
     ShardWriter state) {
+  /** Bytes say nothing about slow functions. */
+  private static final long PART_NANOS = Duration.ofMillis(100).toNanos();
+
   /** Lets the views listen that have any of the rows. */
   void tuneIn(Audience audience) {
     SortedMap<RelationId, byte[]> unfinished = new TreeMap<>();
@@ -70,7 +75,9 @@ record Loader(
     // All shards and all building views share the stage's budget.
     long maxBytes = Math.min(wiring.limits.loadBytes(), budget.available(view));
     budget.spend(view, maxBytes);
-    StoredRows.Part part = rows.load(state, after, maxBytes, cost, audienceOf(view));
+    long startNanos = budget.nanos();
+    BooleanSupplier hasTime = () -> budget.nanos() - startNanos < PART_NANOS;
+    StoredRows.Part part = rows.load(state, after, maxBytes, cost, hasTime, audienceOf(view));
     budget.spend(view, part.bytes() - maxBytes);
     byte[] last = part.last();
     if (after == null && last == null) {

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.function.BooleanSupplier;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.Exprs;
@@ -38,9 +39,9 @@ record StoredRows(TableId table, RowReader reader) {
 
   /** Publishes the rows after a key that cost about so many bytes, those that hold errors too. */
   Part load(
-      ShardReader state, byte @Nullable [] after, long maxBytes, RowCost cost, Audience audience) {
+      ShardReader state, byte @Nullable [] after, long maxBytes, RowCost cost, BooleanSupplier hasTime, Audience audience) {
     return forEachPage(
-        state, after, maxBytes, cost, (keys, values) -> audience.publish(reader, keys, values));
+        state, after, maxBytes, cost, hasTime, (keys, values) -> audience.publish(reader, keys, values));
   }
 
   /** Hands over the rows that hold no error. */
@@ -51,6 +52,7 @@ record StoredRows(TableId table, RowReader reader) {
             null,
             Long.MAX_VALUE,
             RowCost.NONE,
+            () -> true,
             (keys, values) -> rows.accept(reader.read(keys, values)));
   }
 
@@ -59,6 +61,7 @@ record StoredRows(TableId table, RowReader reader) {
       byte @Nullable [] from,
       long maxBytes,
       RowCost cost,
+      BooleanSupplier hasTime,
       BiConsumer<BytesVector, BytesVector> pages) {
     BytesVector keys = new BytesVector();
     BytesVector values = new BytesVector();
@@ -81,7 +84,7 @@ record StoredRows(TableId table, RowReader reader) {
               Math.min(maxBytes, PAGE_BYTES) * count / (pageBytes + 1),
               1,
               Math.min(MAX_PAGE_ROWS, 8 * pageRows));
-    } while (after != null && bytes < maxBytes);
+    } while (after != null && bytes < maxBytes && hasTime.getAsBoolean());
     return new Part(after, bytes);
   }
 }

@@ -43,6 +43,7 @@ final class Wiring {
   final Inbox inbox;
   final ErrorLog errors;
   final MemoryLimits limits;
+  final ViewMeter meter;
   private final Schedule schedule;
   private final int shardCount;
   private final SortedMap<Integer, Outbox> outboxesByStage = new TreeMap<>();
@@ -68,6 +69,7 @@ final class Wiring {
 
   Wiring(Schedule schedule, int shardCount, MemoryLimits limits) {
     this.limits = limits;
+    meter = new ViewMeter(limits.fanOut()::nanos, this::accountOf);
     ScratchBudget budget = limits.scratch();
     errors = new ErrorLog(view -> !skippedRoutes(view).isEmpty(), this::setAside);
     this.schedule = schedule;
@@ -97,7 +99,7 @@ final class Wiring {
   }
 
   /** Events and writes are admitted to fit their epoch, so only each batch of them is guarded. */
-  HeapGuard.Account accountOf(RelationId view) {
+  private HeapGuard.Account accountOf(RelationId view) {
     return inStage ? limits.accounts().of(view) : new HeapGuard.Account();
   }
 

@@ -26,6 +26,9 @@ public record RowCost(long fixedBytes, long copies) {
   /** What a function may make of a row in a view: a constant, and a multiple of its arguments. */
   private static final RowCost LONGEST_STRING = new RowCost(8 << 10, 0);
 
+  /** Time is not counted apart. A row's match may take as long as making so much. */
+  private static final RowCost SLOWEST_MATCH = new RowCost(4 << 10, 4);
+
   private static final int MOST_GROWTH = 8;
   private static final int MAX_CHARACTER_BYTES = 4;
 
@@ -107,10 +110,20 @@ public record RowCost(long fixedBytes, long copies) {
           case Expr.Call call -> ofCall(call, all);
           default -> all;
         };
+    if (expr instanceof Expr.Call call && takesAnyPattern(call)) {
+      made.add(SLOWEST_MATCH);
+    }
     if (size.fixedBytes > all.fixedBytes + WORD.fixedBytes && !arguments.isEmpty()) {
       made.add(size);
     }
     return size;
+  }
+
+  private static boolean takesAnyPattern(Expr.Call call) {
+    String name = call.function();
+    return (name.endsWith("like") || name.startsWith("regexp_") || name.contains("~"))
+        && call.arguments().size() > 1
+        && !(call.arguments().get(1) instanceof Expr.Literal);
   }
 
   private static RowCost ofCall(Expr.Call call, RowCost all) {

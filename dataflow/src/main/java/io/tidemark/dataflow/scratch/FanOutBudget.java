@@ -37,7 +37,7 @@ public final class FanOutBudget {
     this.clockNanos = clockNanos;
   }
 
-  long nanos() {
+  public long nanos() {
     return clockNanos.getAsLong();
   }
 

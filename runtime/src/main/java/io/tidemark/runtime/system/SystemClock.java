@@ -1,5 +1,6 @@
 package io.tidemark.runtime.system;
 
+import io.tidemark.runtime.TimeSlice;
 import io.tidemark.runtime.Clock;
 
 /** The operating system's clocks. */
@@ -7,6 +8,11 @@ public final class SystemClock implements Clock {
   @Override
   public long nanos() {
     return System.nanoTime();
+  }
+
+  @Override
+  public long threadCpuNanos() {
+    return TimeSlice.cpuNanos();
   }
 
   @Override

@@ -59,6 +59,24 @@ class FailingViewsTest extends SmallClusterTest {
   }
 
   @Test
+  void aViewThatWouldFillTheHeapInSmallPiecesIsSuspendedAndNoOther() throws SQLException {
+    small.run("CREATE TABLE scores (id int PRIMARY KEY, points int)");
+    small.run("CREATE TABLE scale (factor int)");
+    small.run("INSERT INTO scores SELECT n, 1 FROM generate_series(1, 40000) n");
+    small.run(
+        "CREATE MATERIALIZED VIEW scaled AS SELECT id, points * factor AS points FROM scores, scale");
+    small.run("CREATE MATERIALIZED VIEW chart AS SELECT id, repeat('*', points) FROM scaled");
+    small.run("INSERT INTO scale VALUES (8000)");
+
+    while (small.run("SELECT suspended FROM tidemark.relations WHERE name = 'chart'") == null) {
+      small.run("INSERT INTO scores SELECT max(id) + 1, 0 FROM scores");
+    }
+    small.assertFails("SELECT id FROM chart", "55000", "has no room for");
+    assertThat(small.run("SELECT suspended FROM tidemark.relations WHERE name = 'scaled'")).isNull();
+    small.run("DROP TABLE scores, scale CASCADE");
+  }
+
+  @Test
   void aSuspendedViewCanBeReplacedOrDropped() throws SQLException {
     small.run("CREATE TABLE skewed (k int)");
     small.run("CREATE MATERIALIZED VIEW one AS " + FIVE_WAY_JOIN.formatted("skewed"));

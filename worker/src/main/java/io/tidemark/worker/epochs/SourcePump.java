@@ -1,5 +1,6 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.worker.Overruns;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -157,6 +158,7 @@ final class SourcePump {
     }
     Dataflow dataflow = epoch.program.forSources(index);
     int read = 0;
+    Overruns.Watch watch = lane.overruns().watch();
     boolean polled;
     int busyEvents;
     try {
@@ -166,6 +168,7 @@ final class SourcePump {
     } finally {
       polled = lane.intake().leave(read);
     }
+    watch.end(dataflow.takeBusiest());
     if (dataflow.pendingBytes() > FLUSH_BYTES) {
       flushedBytes += dataflow.pendingBytes();
       Dataflow.Output output = dataflow.flush();

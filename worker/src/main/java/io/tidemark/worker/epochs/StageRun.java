@@ -1,5 +1,6 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.worker.Overruns;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.storage.Delta;
@@ -71,6 +72,7 @@ final class StageRun {
     }
     int done = 0;
     Dataflow dataflow = epoch.program.forStages(lane);
+    Overruns.Watch watch = context.lanes().get(lane).overruns().watch();
     List<Delta> deltas = new ArrayList<>();
     for (int i = first;
         i < shards.length && !context.tenure().hasEnded();
@@ -84,9 +86,10 @@ final class StageRun {
             epoch.program.catalog(),
             shard.writer(),
             new WriteRoom(
+                context.clock(),
                 context.store().memoryBudgetBytes(),
                 epoch.plan.eventBudget() == 0,
-                () -> context.store().usage().pressure(),
+                context.store()::usage,
                 dataflow::pendingBytes),
             dataflow,
             epochContext);
@@ -103,6 +106,7 @@ final class StageRun {
       running.remove(i);
       done++;
     }
+    watch.end(dataflow.takeBusiest());
     return new LaneResult(done, dataflow.flush(), deltas);
   }
 }

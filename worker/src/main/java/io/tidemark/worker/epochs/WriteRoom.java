@@ -1,5 +1,9 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.runtime.Clock;
+import io.tidemark.storage.Usage;
+import java.util.function.Supplier;
+import java.time.Duration;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -41,9 +45,17 @@ final class WriteRoom {
   private static final int BYTES_PER_SCANNED_ROW = 128;
   private static final double HIGH_PRESSURE = 0.5;
 
+  /** Large writes stop growing tables before the sources have to wait for them. */
+  private static final double SHORT_DISK_SHARE = 0.08;
+
+  /** Bytes say nothing about slow functions. A first turn may take twice as long. */
+  private static final long TURN_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final Clock clock;
+  private final long startNanos;
   private final long roomBytes;
   private final boolean diskFull;
-  private final DoubleSupplier memoryPressure;
+  private final Supplier<Usage> usage;
   private final LongSupplier sentBytes;
   private final long sentBefore;
   private long writtenBytes;
@@ -55,21 +67,23 @@ final class WriteRoom {
    * @param sentBytes rises by what the views send
    */
   WriteRoom(
-      long storeBytes, boolean diskFull, DoubleSupplier memoryPressure, LongSupplier sentBytes) {
+      Clock clock, long storeBytes, boolean diskFull, Supplier<Usage> usage, LongSupplier sentBytes) {
+    this.clock = clock;
+    startNanos = clock.nanos();
     roomBytes = Math.min(MOST_BYTES, storeBytes / STORE_BYTES_PER_BYTE);
     this.diskFull = diskFull;
-    this.memoryPressure = memoryPressure;
+    this.usage = usage;
     this.sentBytes = sentBytes;
     sentBefore = sentBytes.getAsLong();
   }
 
   WriteAdmission forNextWrite() {
-    return new Admission(FIRST_TURN * roomBytes);
+    return new Admission(FIRST_TURN * roomBytes, FIRST_TURN * TURN_NANOS);
   }
 
   /** Returns the admission of the writes that began in earlier epochs. */
   WriteAdmission forTheRest() {
-    return new Admission((long) (roomBytes * Math.max(0, 1 - memoryPressure.getAsDouble())));
+    return new Admission((long) (roomBytes * Math.max(0, 1 - usage.get().pressure())), TURN_NANOS);
   }
 
   private long usedBytes() {
@@ -78,9 +92,11 @@ final class WriteRoom {
 
   private final class Admission implements WriteAdmission {
     private final long limitBytes;
+    private final long limitNanos;
     private long ownRows = OWN_SCANNED_ROWS;
 
-    Admission(long limitBytes) {
+    Admission(long limitBytes, long limitNanos) {
+      this.limitNanos = limitNanos;
       this.limitBytes = limitBytes;
     }
 
@@ -101,8 +117,11 @@ final class WriteRoom {
       if (demand.rows() <= FEW_ROWS && demand.bytes() <= FEW_BYTES) {
         return usedBytes() <= ROOMS_FOR_FEW_ROWS * roomBytes;
       }
+      if (demand.grows() && usage.get().freeDiskShare() < SHORT_DISK_SHARE) {
+        throw diskIsFull();
+      }
       return usedBytes() <= roomBytes
-          && !(demand.grows() && memoryPressure.getAsDouble() > HIGH_PRESSURE);
+          && !(demand.grows() && usage.get().pressure() > HIGH_PRESSURE);
     }
 
     @Override
@@ -116,7 +135,7 @@ final class WriteRoom {
     @Override
     public boolean spend(long rows, long bytes) {
       writtenBytes += bytes + EXTRA_BYTES_PER_ROW * rows;
-      return usedBytes() < limitBytes;
+      return usedBytes() < limitBytes && clock.nanos() - startNanos < limitNanos;
     }
 
     @Override
@@ -130,6 +149,6 @@ final class WriteRoom {
   private static SqlException diskIsFull() {
     return new SqlException(
         SqlState.INSUFFICIENT_RESOURCES,
-        "a worker's disk is full, so tables cannot grow; DROP and a DELETE of up to 16,000 rows still work");
+        "a worker's disk is full or nearly so, and tables cannot grow; DROP and a DELETE of up to 16,000 rows still work");
   }
 }

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * #close}.
  */
 final class Cursor implements AutoCloseable {
+  final PollPace pace = new PollPace();
+
   private final Connectors connectors;
   private final Runnable onArrival;
   private Relation.Source source;

@@ -1,5 +1,6 @@
 package io.tidemark.worker.sources;
 
+import java.util.Map;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
@@ -125,8 +126,9 @@ public final class Intake {
   /** Returns how many events the smallest of the batches that fill some room has. */
   public int smallestBatch(Dataflow dataflow, long roomBytes) {
     int events = BATCH_EVENTS;
-    for (RelationId source : sources.keySet()) {
-      events = Math.min(events, dataflow.costOf(source).rowsIn(shareOf(roomBytes)));
+    for (Map.Entry<RelationId, SourceIntake> source : sources.entrySet()) {
+      int fitting = dataflow.costOf(source.getKey()).rowsIn(shareOf(roomBytes));
+      events = Math.min(events, Math.min(fitting, source.getValue().pacedEvents()));
     }
     return events;
   }

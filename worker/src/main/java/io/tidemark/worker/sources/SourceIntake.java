@@ -142,11 +142,18 @@ final class SourceIntake implements AutoCloseable {
     }
     int events = 0;
     try {
-      events = live.poll(sink.maxEvents(maxEvents), horizonMillis, sink);
+      events = poll(live, sink.maxEvents(maxEvents), horizonMillis, sink);
       return events;
     } finally {
       endLivePoll(events);
     }
+  }
+
+  private int poll(Cursor cursor, int maxEvents, long horizon, Ingestion sink) {
+    long startNanos = clock.nanos();
+    int events = cursor.poll(Math.min(maxEvents, cursor.pace.events()), horizon, sink);
+    cursor.pace.observe(events, clock.nanos() - startNanos);
+    return events;
   }
 
   private synchronized void endLivePoll(int events) {
@@ -170,7 +177,7 @@ final class SourceIntake implements AutoCloseable {
       }
       Ingestion sink = new Ingestion(dataflow, source, view::equals, false, roomBytes);
       int read =
-          replay.poll(sink.maxEvents(Math.min(maxEvents, allowance)), SourceReader.UNLIMITED, sink);
+          poll(replay, sink.maxEvents(Math.min(maxEvents, allowance)), SourceReader.UNLIMITED, sink);
       synchronized (this) {
         allowances.computeIfPresent(view, (_, left) -> left - read);
         joinLevelReplays();
@@ -187,6 +194,11 @@ final class SourceIntake implements AutoCloseable {
 
   private synchronized List<RelationId> replayingViews() {
     return List.copyOf(replays.keySet());
+  }
+
+  /** Returns the most events that a live poll takes, for want of time. */
+  int pacedEvents() {
+    return live.pace.events();
   }
 
   void aimAt(long nanos) {

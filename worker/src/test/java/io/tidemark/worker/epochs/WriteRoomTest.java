@@ -1,21 +1,27 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.runtime.Clock;
+import io.tidemark.storage.Usage;
+import java.util.function.LongSupplier;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
-class WriteRoomTest {
+class WriteRoomTest implements Clock {
   private static final int MEGABYTE = 1 << 20;
   private static final long STORE_BYTES = 512 * MEGABYTE;
 
+  private long nanos;
+
   @Test
   void aFullDiskRefusesOnlyWritesThatGrowTables() {
-    WriteRoom room = new WriteRoom(STORE_BYTES, true, () -> 0, () -> 0);
+    WriteRoom room = room(true, 0, () -> 0);
     assertThatThrownBy(() -> room.forNextWrite().admits(demand(10, true)))
         .isInstanceOfSatisfying(
             SqlException.class,
@@ -25,7 +31,7 @@ class WriteRoomTest {
 
   @Test
   void aSecondLargeWriteWaitsForTheNextEpochButASmallOneDoesNot() {
-    WriteRoom room = new WriteRoom(STORE_BYTES, false, () -> 0, () -> 0);
+    WriteRoom room = room(false, 1, () -> 0);
     assertThat(room.forNextWrite().spend(1, 8 * MEGABYTE)).isFalse();
     assertThat(room.forNextWrite().admits(demand(MEGABYTE, true))).isFalse();
     assertThat(room.forNextWrite().admits(demand(100, true))).isTrue();
@@ -34,7 +40,7 @@ class WriteRoomTest {
   @Test
   void manySmallWritesAreChargedForWhatTheirViewsSend() {
     AtomicLong sent = new AtomicLong(100L * MEGABYTE);
-    WriteRoom room = new WriteRoom(STORE_BYTES, false, () -> 0, sent::get);
+    WriteRoom room = room(false, 1, sent::get);
     assertThat(room.forNextWrite().admits(demand(100, true))).isTrue();
     sent.addAndGet(6 * MEGABYTE);
     assertThat(room.forNextWrite().admits(demand(100, true))).isFalse();
@@ -42,10 +48,41 @@ class WriteRoomTest {
 
   @Test
   void aStatementCanFindAFewRowsAfterOthersHaveUsedUpTheEpoch() {
-    WriteRoom room = new WriteRoom(STORE_BYTES, false, () -> 0, () -> 0);
+    WriteRoom room = room(false, 1, () -> 0);
     assertThat(room.forNextWrite().mayScan(1_000_000, 0)).isFalse();
     assertThat(room.forNextWrite().mayScan(10_000, 0)).isFalse();
     assertThat(room.forNextWrite().mayScan(1000, 0)).isTrue();
+  }
+
+  @Test
+  void aDiskThatIsNearlyFullRefusesOnlyLargeWrites() {
+    WriteRoom room = room(false, 0.05, () -> 0);
+    assertThatThrownBy(() -> room.forNextWrite().admits(demand(MEGABYTE, true)))
+        .hasMessageContaining("disk is full");
+    assertThat(room.forNextWrite().admits(demand(100, true))).isTrue();
+  }
+
+  @Test
+  void slowViewsEndATurnHoweverLittleTheySend() {
+    WriteAdmission rest = room(false, 1, () -> 0).forTheRest();
+    assertThat(rest.spend(1, 1)).isTrue();
+    nanos += Duration.ofMillis(300).toNanos();
+    assertThat(rest.spend(1, 1)).isFalse();
+  }
+
+  @Override
+  public long nanos() {
+    return nanos;
+  }
+
+  @Override
+  public long wallMillis() {
+    return 0;
+  }
+
+  private WriteRoom room(boolean diskFull, double freeDiskShare, LongSupplier sentBytes) {
+    Usage usage = new Usage(0, 0, 0, 0, 0, 0, 0, freeDiskShare);
+    return new WriteRoom(this, STORE_BYTES, diskFull, () -> usage, sentBytes);
   }
 
   private static WriteAdmission.Demand demand(long bytes, boolean grows) {

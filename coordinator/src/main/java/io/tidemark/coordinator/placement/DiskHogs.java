@@ -1,0 +1,105 @@
+package io.tidemark.coordinator.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.function.Predicate;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Finds the relations that are about to fill the disks. If their sources wait, the space that is
+ * left lasts for all the others.
+ */
+final class DiskHogs {
+  /** All sources begin to slow down just above this share. */
+  private static final double SHORT_SHARE = 0.08;
+
+  private static final double RECOVERED_SHARE = 2 * SHORT_SHARE;
+  private static final long SAMPLE_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final int SAMPLES = 6;
+
+  /** A relation that would take more than this many minutes to fill the rest is no hog. */
+  private static final int MINUTES = 20;
+
+  /** A hog makes at least one part in so many of all growth. */
+  private static final int PARTS = 4;
+
+  private final Clock clock;
+  private final SortedMap<NodeId, Sizes> sizesByWorker = new TreeMap<>();
+  private final Set<NodeId> shortOfDisk = new TreeSet<>();
+
+  /** One worker's bytes of each relation: now, and at intervals during the last minute. */
+  private static final class Sizes {
+    final Deque<Map<RelationId, Long>> earlier = new ArrayDeque<>();
+    Map<RelationId, Long> latest = Map.of();
+    final Set<RelationId> hogs = new TreeSet<>();
+    long sampledNanos;
+  }
+
+  DiskHogs(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Returns the hogs of some workers' disks. They may have been dropped since. */
+  Set<RelationId> on(Predicate<NodeId> workers) {
+    Set<RelationId> all = new TreeSet<>();
+    for (NodeId worker : shortOfDisk) {
+      if (workers.test(worker)) {
+        all.addAll(requireNonNull(sizesByWorker.get(worker)).hogs);
+      }
+    }
+    return all;
+  }
+
+  /** Takes a worker's report, given the share of its disk that is free. */
+  void accept(NodeId worker, ToCoordinator.StorageStatus status, double freeShare) {
+    Sizes sizes = sizesByWorker.computeIfAbsent(worker, _ -> new Sizes());
+    sizes.latest = new HashMap<>();
+    for (ToCoordinator.Bytes held : status.bytes()) {
+      if (held.relation() != null && held.purpose().equals("live rows")) {
+        sizes.latest.put(held.relation(), held.memoryBytes() + held.diskBytes());
+      }
+    }
+    if (sizes.earlier.isEmpty() || clock.nanos() - sizes.sampledNanos >= SAMPLE_NANOS) {
+      sizes.sampledNanos = clock.nanos();
+      sizes.earlier.add(sizes.latest);
+    }
+    if (sizes.earlier.size() > SAMPLES) {
+      sizes.earlier.removeFirst();
+    }
+    if (freeShare > RECOVERED_SHARE) {
+      sizes.hogs.clear();
+      shortOfDisk.remove(worker);
+    } else if (freeShare < SHORT_SHARE) {
+      findHogs(sizes, freeShare);
+      shortOfDisk.add(worker);
+    }
+  }
+
+  private void findHogs(Sizes sizes, double freeShare) {
+    Map<RelationId, Long> before = sizes.earlier.getFirst();
+    Map<RelationId, Long> growth = new HashMap<>(sizes.latest);
+    growth.replaceAll((id, bytes) -> Math.max(0, bytes - before.getOrDefault(id, 0L)));
+    double least = Math.max(sum(growth) / PARTS, freeShare * sum(sizes.latest) / MINUTES);
+    growth.forEach((id, bytes) -> {
+      if (bytes > least) {
+        sizes.hogs.add(id);
+      }
+    });
+  }
+
+  private static double sum(Map<RelationId, Long> bytes) {
+    return bytes.values().stream().mapToDouble(Long::doubleValue).sum();
+  }
+}
