@@ -119,12 +119,12 @@ class BoundsTest {
             .define(
                 """
                 CREATE MATERIALIZED VIEW hog AS
-                SELECT payer, payee, amount, repeat(md5(amount::text), 60) FROM wires\
+                SELECT payer, payee, amount, repeat(md5(amount::text), 15) FROM wires\
                 """));
-    underLoad(Duration.ofSeconds(40));
+    underLoad(Duration.ofSeconds(30));
     simulation.nodes().forEach(node -> node.disk().setCapacity(node.disk().usedBytes() * 2));
 
-    for (int i = 0; i < 90; i++) {
+    for (int i = 0; i < 60; i++) {
       bank.logs.get("cheques").append(simulation.random(), START_MILLIS + simulation.now().toMillis());
       underLoad(Duration.ofSeconds(1));
     }

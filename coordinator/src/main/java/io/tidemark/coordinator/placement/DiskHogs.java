@@ -22,7 +22,10 @@ import java.util.TreeSet;
  * left lasts for all the others.
  */
 final class DiskHogs {
-  /** All sources begin to slow down just above this share. */
+  /** Below this free share, a relation that would fill the rest within a minute waits a while. */
+  private static final double WATCHED_SHARE = 0.25;
+
+  /** All sources begin to slow down just above this share. Below it, a hog waits for good. */
   private static final double SHORT_SHARE = 0.08;
 
   private static final double RECOVERED_SHARE = 2 * SHORT_SHARE;
@@ -44,6 +47,7 @@ final class DiskHogs {
     final Deque<Map<RelationId, Long>> earlier = new ArrayDeque<>();
     Map<RelationId, Long> latest = Map.of();
     final Set<RelationId> hogs = new TreeSet<>();
+    Set<RelationId> racing = Set.of();
     long sampledNanos;
   }
 
@@ -56,7 +60,9 @@ final class DiskHogs {
     Set<RelationId> all = new TreeSet<>();
     for (NodeId worker : shortOfDisk) {
       if (workers.test(worker)) {
-        all.addAll(requireNonNull(sizesByWorker.get(worker)).hogs);
+        Sizes sizes = requireNonNull(sizesByWorker.get(worker));
+        all.addAll(sizes.hogs);
+        all.addAll(sizes.racing);
       }
     }
     return all;
@@ -78,25 +84,27 @@ final class DiskHogs {
     if (sizes.earlier.size() > SAMPLES) {
       sizes.earlier.removeFirst();
     }
+    sizes.racing = freeShare < WATCHED_SHARE ? filling(sizes, freeShare) : Set.of();
     if (freeShare > RECOVERED_SHARE) {
       sizes.hogs.clear();
-      shortOfDisk.remove(worker);
     } else if (freeShare < SHORT_SHARE) {
-      findHogs(sizes, freeShare);
+      sizes.hogs.addAll(filling(sizes, freeShare / MINUTES));
+    }
+    if (sizes.hogs.isEmpty() && sizes.racing.isEmpty()) {
+      shortOfDisk.remove(worker);
+    } else {
       shortOfDisk.add(worker);
     }
   }
 
-  private void findHogs(Sizes sizes, double freeShare) {
+  /** Returns the relations that have grown by more than a share of all in the last minute. */
+  private static Set<RelationId> filling(Sizes sizes, double share) {
     Map<RelationId, Long> before = sizes.earlier.getFirst();
-    Map<RelationId, Long> growth = new HashMap<>(sizes.latest);
+    Map<RelationId, Long> growth = new TreeMap<>(sizes.latest);
     growth.replaceAll((id, bytes) -> Math.max(0, bytes - before.getOrDefault(id, 0L)));
-    double least = Math.max(sum(growth) / PARTS, freeShare * sum(sizes.latest) / MINUTES);
-    growth.forEach((id, bytes) -> {
-      if (bytes > least) {
-        sizes.hogs.add(id);
-      }
-    });
+    double least = Math.max(sum(growth) / PARTS, share * sum(sizes.latest));
+    growth.values().removeIf(bytes -> bytes <= least);
+    return growth.keySet();
   }
 
   private static double sum(Map<RelationId, Long> bytes) {

@@ -86,12 +86,17 @@ public final class Inbox {
     return all;
   }
 
-  public void clear() {
-    long directBytes = 0;
+  /** Returns the size of the records that have needed no parcel. */
+  public long directBytes() {
+    long bytes = 0;
     for (Records records : direct.all()) {
-      directBytes += records.keys.used + records.values.used;
+      bytes += records.keys.used + records.values.used;
     }
-    if (Math.max(directBytes, data.length / 2) > MAX_KEPT_BYTES) {
+    return bytes;
+  }
+
+  public void clear() {
+    if (Math.max(directBytes(), data.length / 2) > MAX_KEPT_BYTES) {
       releaseMemory();
     }
     received.clear();

@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.function.LongPredicate;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Dataflow.Phase;
 import io.tidemark.dataflow.graph.Route;
@@ -76,10 +76,14 @@ record Loader(
     long maxBytes = Math.min(wiring.limits.loadBytes(), budget.available(view));
     budget.spend(view, maxBytes);
     long startNanos = budget.nanos();
-    BooleanSupplier hasTime = () -> budget.nanos() - startNanos < PART_NANOS;
-    StoredRows.Part part = rows.load(state, after, maxBytes, cost, hasTime, audienceOf(view));
-    budget.spend(view, part.bytes() - maxBytes);
-    byte[] last = part.last();
+    long madeBefore = wiring.madeBytes();
+    LongPredicate goesOn =
+        storedBytes ->
+            storedBytes < maxBytes
+                && wiring.madeBytes() - madeBefore < 2 * maxBytes
+                && budget.nanos() - startNanos < PART_NANOS;
+    byte[] last = rows.load(state, after, maxBytes, cost, goesOn, audienceOf(view));
+    budget.spend(view, Math.max(0, wiring.madeBytes() - madeBefore) - maxBytes);
     if (after == null && last == null) {
       return;
     }

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.Exprs;
@@ -21,7 +21,7 @@ record StoredRows(TableId table, RowReader reader) {
   private static final int PAGE_BYTES = 256 << 10;
   private static final int TYPICAL_ROW_BYTES = 64;
 
-  /** A cost is the worst case, and the limits on a part leave room for this multiple of them. */
+  /** A cost is the worst case, and a page may grow to this multiple of its size. */
   private static final int HARMLESS_GROWTH = 3;
 
   static StoredRows of(StoredLayout layout) {
@@ -30,38 +30,40 @@ record StoredRows(TableId table, RowReader reader) {
   }
 
   /**
-   * Some of the rows.
+   * Publishes the rows after a key, those that hold errors too, in pages that fit whatever their
+   * audience makes of them.
    *
-   * @param last the key to go on after, or null at the end
-   * @param bytes what they cost
+   * @param goesOn is told after each page how many bytes of rows have been published
+   * @return the key to go on after, or null at the end
    */
-  record Part(byte @Nullable [] last, long bytes) {}
-
-  /** Publishes the rows after a key that cost about so many bytes, those that hold errors too. */
-  Part load(
-      ShardReader state, byte @Nullable [] after, long maxBytes, RowCost cost, BooleanSupplier hasTime, Audience audience) {
+  byte @Nullable [] load(
+      ShardReader state,
+      byte @Nullable [] after,
+      long maxBytes,
+      RowCost cost,
+      LongPredicate goesOn,
+      Audience audience) {
     return forEachPage(
-        state, after, maxBytes, cost, hasTime, (keys, values) -> audience.publish(reader, keys, values));
+        state, after, maxBytes, cost, goesOn, (keys, values) -> audience.publish(reader, keys, values));
   }
 
   /** Hands over the rows that hold no error. */
   void scan(ShardReader state, Consumer<Batch> rows) {
-    var _ =
-        forEachPage(
-            state,
-            null,
-            Long.MAX_VALUE,
-            RowCost.NONE,
-            () -> true,
-            (keys, values) -> rows.accept(reader.read(keys, values)));
+    forEachPage(
+        state,
+        null,
+        Long.MAX_VALUE,
+        RowCost.NONE,
+        _ -> true,
+        (keys, values) -> rows.accept(reader.read(keys, values)));
   }
 
-  private Part forEachPage(
+  private byte @Nullable [] forEachPage(
       ShardReader state,
       byte @Nullable [] from,
       long maxBytes,
       RowCost cost,
-      BooleanSupplier hasTime,
+      LongPredicate goesOn,
       BiConsumer<BytesVector, BytesVector> pages) {
     BytesVector keys = new BytesVector();
     BytesVector values = new BytesVector();
@@ -77,14 +79,14 @@ record StoredRows(TableId table, RowReader reader) {
       // A stored entry may be a chunk of many rows.
       long rows = Math.max(count, storedBytes / TYPICAL_ROW_BYTES);
       long pageBytes = Math.max(storedBytes, cost.of(rows, storedBytes) / HARMLESS_GROWTH);
-      bytes += pageBytes;
+      bytes += storedBytes;
       after = count == pageRows ? keys.bytes(count - 1) : null;
       pageRows =
           Math.clamp(
               Math.min(maxBytes, PAGE_BYTES) * count / (pageBytes + 1),
               1,
               Math.min(MAX_PAGE_ROWS, 8 * pageRows));
-    } while (after != null && bytes < maxBytes && hasTime.getAsBoolean());
-    return new Part(after, bytes);
+    } while (after != null && goesOn.test(bytes));
+    return after;
   }
 }

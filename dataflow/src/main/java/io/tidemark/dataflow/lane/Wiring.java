@@ -157,6 +157,11 @@ final class Wiring {
         + outboxesByStage.values().stream().mapToLong(Outbox::pendingBytes).sum();
   }
 
+  /** Returns about how much the lane holds for later nodes, of this stage and of others. */
+  long madeBytes() {
+    return pendingBytes() + inbox.directBytes();
+  }
+
   Dataflow.Output flush() {
     if (inStage) {
       limits.fanOut().leave();
