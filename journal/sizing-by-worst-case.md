@@ -27,7 +27,8 @@ copy or add up columns keep their batches of 4,096.
 | Charge sources with the worst case of later stages too | One `repeat` over an aggregate would hold its source to 5,000 events an epoch on 8 GiB, however small the aggregate. |
 | Let any edge put rows off into a backlog | Later stages would be slowed and never suspended. But a part of an epoch's changes can break a unique key downstream, and joins that share an aggregate's table would run ahead of it. Not built. |
 
-So a function that makes much of an aggregate's or a join's rows is guarded and not paced. If a burst does not fit, its view is suspended with that reason.
+A join, a ranking or an expiry in a view that has such a function always uses its backlog, and stops once the view has really sent too much. A function that
+makes much of an aggregate's or another view's rows is only guarded. If a burst does not fit, its view is suspended with that reason.
 
 ## What we got wrong
 

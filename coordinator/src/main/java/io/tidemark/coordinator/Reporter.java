@@ -1,8 +1,7 @@
 package io.tidemark.coordinator;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.coordinator.epochs.Backpressure;
 import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.epochs.Backpressure;
 import io.tidemark.coordinator.epochs.SourceWatch;
 import io.tidemark.coordinator.placement.Leavers;
 import io.tidemark.coordinator.placement.Workers;
@@ -33,6 +32,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Describes the cluster for the system tables. */
 final class Reporter {
@@ -204,8 +204,7 @@ final class Reporter {
     return new NodeReport(node, roles, state, node.equals(self), led, inSync, detail);
   }
 
-  private SourceReport source(
-      Relation.Source source, ClusterState state, SourceWatch watch) {
+  private SourceReport source(Relation.Source source, ClusterState state, SourceWatch watch) {
     SourceProgress progress = state.history().latest().sources().get(source.id());
     String stopped = state.whyStopped(source.id());
     if (stopped != null) {
@@ -219,7 +218,8 @@ final class Reporter {
         String obstacle = source.paused() ? null : watch.obstacle(source.id());
         yield obstacle != null
             ? new SourceReport(source.name(), "unreachable", lag, obstacle)
-            : new SourceReport(source.name(), source.paused() ? "paused" : "running", lag, whyHeld(source, state));
+            : new SourceReport(
+                source.name(), source.paused() ? "paused" : "running", lag, whyHeld(source, state));
       }
     };
   }

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
@@ -9,6 +8,7 @@ import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the views of one catalog on one thread. It has no threads, clock or network of its own, and

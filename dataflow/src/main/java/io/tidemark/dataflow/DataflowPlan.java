@@ -32,6 +32,7 @@ public final class DataflowPlan {
     this.schedule = new Schedule(catalog, shardCount, earlier == null ? null : earlier.schedule);
     this.index = new TaskIndex(schedule, shardCount, earlier == null ? null : earlier.index);
     this.shardCount = shardCount;
+    limits.fanOut().distrust(index::inflates);
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow;
 
-import io.tidemark.types.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.SkippedRows;
@@ -8,6 +7,7 @@ import io.tidemark.storage.StorageFailure;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 
 /** A failure of one view's operators that no row accounts for. Its epoch cannot commit. */
 public final class ViewFailure extends RuntimeException {

@@ -125,7 +125,9 @@ class BoundsTest {
     simulation.nodes().forEach(node -> node.disk().setCapacity(node.disk().usedBytes() * 2));
 
     for (int i = 0; i < 60; i++) {
-      bank.logs.get("cheques").append(simulation.random(), START_MILLIS + simulation.now().toMillis());
+      bank.logs
+          .get("cheques")
+          .append(simulation.random(), START_MILLIS + simulation.now().toMillis());
       underLoad(Duration.ofSeconds(1));
     }
     assertThat(staleness("hog")).isGreaterThan(Duration.ofSeconds(10));

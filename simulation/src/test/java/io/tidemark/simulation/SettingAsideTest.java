@@ -55,7 +55,9 @@ class SettingAsideTest {
                 """));
     await(session().define("CREATE MATERIALIZED VIEW payers AS SELECT count(*) FROM cheques"));
     for (int i = 0; i < 20; i++) {
-      bank.logs.get("cheques").append(simulation.random(), START_MILLIS + simulation.now().toMillis());
+      bank.logs
+          .get("cheques")
+          .append(simulation.random(), START_MILLIS + simulation.now().toMillis());
     }
     simulation.runFor(Duration.ofSeconds(10));
 
@@ -69,7 +71,12 @@ class SettingAsideTest {
 
   private void report(ToCoordinator.ViewFailed failure) {
     for (SimulatedNode node : simulation.nodes()) {
-      simulation.nodes().getFirst().platform().network().send(node.id(), Channel.COORDINATOR, failure);
+      simulation
+          .nodes()
+          .getFirst()
+          .platform()
+          .network()
+          .send(node.id(), Channel.COORDINATOR, failure);
     }
     simulation.runFor(Duration.ofSeconds(1));
   }

@@ -88,6 +88,14 @@ public final class HeapGuard {
     return tally != null && tally.account != null && tally.account.sentBytes.get() > SUSPECT_BYTES;
   }
 
+  /** Returns whether the view at work is halfway to being watched, by all that it has asked for. */
+  public static boolean hasTakenMuch() {
+    Tally tally = TALLIES.get();
+    return tally != null
+        && tally.account != null
+        && tally.account.allocatedBytes.get() > SUSPECT_BYTES / 2;
+  }
+
   /** Makes an array of scratch memory, unless it is refused. */
   public static <T> T allocate(long bytes, Supplier<T> array) {
     Tally tally = bytes < COUNTED_BYTES ? null : TALLIES.get();

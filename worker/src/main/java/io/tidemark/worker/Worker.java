@@ -117,7 +117,8 @@ public final class Worker {
     Overruns overruns = new Overruns(platform.clock());
     lanes =
         IntStream.range(0, settings.lanes())
-            .mapToObj(i -> new Lane(utilisation.measure(platform.newLaneLoop("lane-" + i)), intake, overruns))
+            .mapToObj(i ->
+                new Lane(utilisation.measure(platform.newLaneLoop("lane-" + i)), intake, overruns))
             .toList();
     random = platform.newRandom();
     copyRandom = platform.newRandom();

@@ -1,11 +1,11 @@
 package io.tidemark.connectors.kafka;
 
-import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

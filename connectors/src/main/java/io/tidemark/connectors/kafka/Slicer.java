@@ -1,8 +1,8 @@
 package io.tidemark.connectors.kafka;
 
-import java.nio.BufferUnderflowException;
 import io.tidemark.connectors.SourceReader;
 import java.io.IOException;
+import java.nio.BufferUnderflowException;
 import java.time.Instant;
 import java.util.Arrays;
 import org.apache.kafka.common.KafkaException;

@@ -1,7 +1,7 @@
 package io.tidemark.connectors.kafka;
 
-import org.apache.kafka.common.record.internal.CompressionType;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 
@@ -29,7 +29,7 @@ final class SnappyBlocks {
       return ofBlock(bytes, bytes.remaining());
     }
     long most = 0;
-    for (long at = bytes.position() + HEADER_BYTES; at + Integer.BYTES < bytes.limit(); ) {
+    for (long at = (long) bytes.position() + HEADER_BYTES; at + Integer.BYTES < bytes.limit(); ) {
       long length = Integer.toUnsignedLong(bytes.position((int) at).getInt());
       // Streams may follow each other, each with its header.
       boolean isHeader = length == FRAMED >>> Integer.SIZE;

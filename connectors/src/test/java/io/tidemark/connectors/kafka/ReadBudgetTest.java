@@ -65,9 +65,11 @@ class ReadBudgetTest {
   private static DefaultRecordBatch unframed(int kilobytes) throws IOException {
     ByteBuffer plain = records(Compression.NONE, kilobytes).buffer();
     int header = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
-    byte[] block = Snappy.compress(Arrays.copyOfRange(plain.array(), header, plain.limit()));
+    byte[] bytes = new byte[plain.remaining()];
+    plain.get(bytes);
+    byte[] block = Snappy.compress(Arrays.copyOfRange(bytes, header, bytes.length));
     ByteBuffer packed = ByteBuffer.allocate(header + block.length);
-    packed.put(plain.array(), 0, header).put(block).flip();
+    packed.put(bytes, 0, header).put(block).flip();
     packed.putInt(LENGTH_AT, packed.limit() - LENGTH_AT - Integer.BYTES);
     packed.putShort(ATTRIBUTES_AT, CompressionType.SNAPPY.id);
     return batchOf(MemoryRecords.readableRecords(packed));

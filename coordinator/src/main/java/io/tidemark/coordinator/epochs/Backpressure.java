@@ -14,9 +14,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * What waits for the views that have a lasting backlog, or that are filling a disk. A published view holds its sources, which
- * shows as their staleness. One that is still building holds its replays, and only those sources
- * that it has caught up with.
+ * What waits for the views that have a lasting backlog, or that are filling a disk. A published
+ * view holds its sources, which shows as their staleness. One that is still building holds its
+ * replays, and only those sources that it has caught up with.
  */
 public record Backpressure(Set<RelationId> held) {
   /** Holds the sources of some relations, unless no source would be left to gain from that. */

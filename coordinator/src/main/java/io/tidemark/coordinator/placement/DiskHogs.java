@@ -8,7 +8,6 @@ import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.function.Predicate;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Finds the relations that are about to fill the disks. If their sources wait, the space that is

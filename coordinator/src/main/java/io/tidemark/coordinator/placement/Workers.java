@@ -1,11 +1,10 @@
 package io.tidemark.coordinator.placement;
 
-import io.tidemark.types.RelationId;
-import io.tidemark.protocol.ToCoordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Tempo;
+import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToCoordinator.Holding;
 import io.tidemark.protocol.ToCoordinator.Strain;
 import io.tidemark.protocol.ToCoordinator.Work;
@@ -14,6 +13,7 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.time.Duration;
 import java.util.BitSet;

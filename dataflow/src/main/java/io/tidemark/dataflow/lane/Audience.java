@@ -9,7 +9,6 @@ import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.pipeline.RowPicker;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;

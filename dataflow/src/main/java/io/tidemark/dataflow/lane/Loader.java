@@ -1,7 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.function.LongPredicate;
-import java.time.Duration;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Dataflow.Phase;
 import io.tidemark.dataflow.graph.Route;
@@ -14,6 +12,7 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

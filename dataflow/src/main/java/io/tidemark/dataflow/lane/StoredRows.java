@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.function.LongPredicate;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.Exprs;
@@ -12,6 +11,7 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a table of a shard, for a view that is building or a top-N that has run short. */
@@ -44,7 +44,12 @@ record StoredRows(TableId table, RowReader reader) {
       LongPredicate goesOn,
       Audience audience) {
     return forEachPage(
-        state, after, maxBytes, cost, goesOn, (keys, values) -> audience.publish(reader, keys, values));
+        state,
+        after,
+        maxBytes,
+        cost,
+        goesOn,
+        (keys, values) -> audience.publish(reader, keys, values));
   }
 
   /** Hands over the rows that hold no error. */

@@ -36,6 +36,7 @@ public final class TaskIndex {
 
   private volatile @Nullable Backfilling backfilling;
   private final Map<RelationId, RowCost> costs = new ConcurrentHashMap<>();
+  private final Map<RelationId, Boolean> inflating = new ConcurrentHashMap<>();
 
   /** The last run of a stage in a shard, and the tasks that it left with work. */
   private record Visit(long epoch, BitSet unfinished) {}
@@ -76,6 +77,18 @@ public final class TaskIndex {
             Route.costOf(
                 Stream.of(new Edge.Events(input), new Edge.Stored(input))
                     .flatMap(origin -> schedule.routesFrom(origin).stream())));
+  }
+
+  /** Returns whether a view may make kilobytes of each row that one of its operators emits. */
+  public boolean inflates(RelationId view) {
+    return inflating.computeIfAbsent(
+        view,
+        _ ->
+            schedule.routes().stream()
+                .anyMatch(route ->
+                    route.view().equals(view)
+                        && route.edge().origin() instanceof Edge.Upstream
+                        && RowCost.inflates(route.edge().pipeline())));
   }
 
   int taskOf(int channel) {

@@ -55,6 +55,15 @@ public record RowCost(long fixedBytes, long copies) {
     return sum(made).plus(WORD).plus(copied.isEmpty() ? NONE : ONE_COPY);
   }
 
+  /** Returns whether a function of the pipeline can make kilobytes of any row. */
+  public static boolean inflates(Pipeline pipeline) {
+    return Exprs.nodes(pipeline.expressions().toList()).stream()
+        .anyMatch(expr ->
+            expr instanceof Expr.Call call
+                && !hasFixedWidth(call.type())
+                && ofCall(call, WORD).fixedBytes >= LONGEST_NUMBER.fixedBytes);
+  }
+
   public static RowCost sum(List<RowCost> costs) {
     return costs.stream().reduce(NONE, RowCost::plus);
   }

@@ -24,7 +24,11 @@ public final class Allowance {
   /** One lane does all of a turn, and often stores its output too, while the epoch waits. */
   private static final long MAX_TURN_BYTES = 8 << 20;
 
+  /** In a view that inflates rows, more goes through a backlog, which can stop at any point. */
+  private static final long MAX_INFLATED_BYTES = 8 << 10;
+
   private final FanOutBudget budget;
+  private final boolean inflates;
   private final RelationId view;
   private long freeBytes;
   private long turnBytes;
@@ -34,6 +38,7 @@ public final class Allowance {
   public Allowance(FanOutBudget budget, RelationId view) {
     this.budget = budget;
     this.view = view;
+    inflates = budget.inflates(view);
   }
 
   /** Returns what some rows cost on their way. */
@@ -63,6 +68,9 @@ public final class Allowance {
   }
 
   public boolean isLeft() {
+    if (inflates && HeapGuard.hasTakenMuch()) {
+      return false;
+    }
     return freeBytes > 0 || (available() > 0 && budget.hasTime(view, turnNanos));
   }
 
@@ -72,6 +80,9 @@ public final class Allowance {
   }
 
   public boolean tryPay(long bytes) {
+    if (inflates && bytes > MAX_INFLATED_BYTES) {
+      return false;
+    }
     long excess = Math.max(0, bytes - freeBytes);
     boolean covered = excess == 0 || (excess <= turnBytes && budget.trySpend(view, excess));
     if (covered) {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * How many bytes the joins and expiring rows of all lanes may emit in one stage, whose output waits
@@ -26,6 +27,7 @@ public final class FanOutBudget {
   private final Map<RelationId, Long> spentByView = new HashMap<>();
   private long spentBytes;
   private int lanesAtWork;
+  private volatile Predicate<RelationId> inflating = _ -> false;
 
   /** Makes a budget for which no time passes. */
   public FanOutBudget(long totalBytes) {
@@ -35,6 +37,15 @@ public final class FanOutBudget {
   public FanOutBudget(long totalBytes, LongSupplier clockNanos) {
     this.totalBytes = totalBytes;
     this.clockNanos = clockNanos;
+  }
+
+  /** Names the views in which the size of an operator's output says little about its cost. */
+  public void distrust(Predicate<RelationId> views) {
+    inflating = views;
+  }
+
+  boolean inflates(RelationId view) {
+    return inflating.test(view);
   }
 
   public long nanos() {

@@ -1,7 +1,7 @@
 package io.tidemark.runtime.system;
 
-import io.tidemark.runtime.TimeSlice;
 import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.TimeSlice;
 
 /** The operating system's clocks. */
 public final class SystemClock implements Clock {

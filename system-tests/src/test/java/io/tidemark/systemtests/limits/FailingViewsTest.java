@@ -72,8 +72,30 @@ class FailingViewsTest extends SmallClusterTest {
       small.run("INSERT INTO scores SELECT max(id) + 1, 0 FROM scores");
     }
     small.assertFails("SELECT id FROM chart", "55000", "has no room for");
-    assertThat(small.run("SELECT suspended FROM tidemark.relations WHERE name = 'scaled'")).isNull();
+    assertThat(small.run("SELECT suspended FROM tidemark.relations WHERE name = 'scaled'"))
+        .isNull();
     small.run("DROP TABLE scores, scale CASCADE");
+  }
+
+  @Test
+  void aJoinWhoseRowsAreInflatedIsSlowedInstead() throws Exception {
+    small.run("CREATE TABLE marks (id int PRIMARY KEY)");
+    small.run("CREATE TABLE width (n int)");
+    small.run("INSERT INTO marks SELECT * FROM generate_series(1, 9000)");
+    small.run(
+        "CREATE MATERIALIZED VIEW lines AS SELECT id, repeat('-', n - id % 2) AS line FROM marks, width");
+    small.run("INSERT INTO width VALUES (8000)");
+
+    while (true) {
+      try {
+        assertThat(small.run("SELECT sum(length(line)) FROM lines")).isEqualTo("71995500");
+        break;
+      } catch (SQLException e) {
+        assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo("57P03");
+        Thread.sleep(100);
+      }
+    }
+    small.run("DROP TABLE marks, width CASCADE");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.worker.Overruns;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -9,6 +8,7 @@ import io.tidemark.storage.Store;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import io.tidemark.worker.Lane;
+import io.tidemark.worker.Overruns;
 import io.tidemark.worker.WorkerContext;
 import io.tidemark.worker.sources.Intake;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.worker.Overruns;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.Shard;
+import io.tidemark.worker.Overruns;
 import io.tidemark.worker.WorkerContext;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,14 +1,13 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.query.WriteAdmission;
 import io.tidemark.runtime.Clock;
 import io.tidemark.storage.Usage;
-import java.util.function.Supplier;
-import java.time.Duration;
-import io.tidemark.query.WriteAdmission;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import java.util.function.DoubleSupplier;
+import java.time.Duration;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The time and memory that one epoch has for users' writes. A write costs its own rows, and the
@@ -67,7 +66,11 @@ final class WriteRoom {
    * @param sentBytes rises by what the views send
    */
   WriteRoom(
-      Clock clock, long storeBytes, boolean diskFull, Supplier<Usage> usage, LongSupplier sentBytes) {
+      Clock clock,
+      long storeBytes,
+      boolean diskFull,
+      Supplier<Usage> usage,
+      LongSupplier sentBytes) {
     this.clock = clock;
     startNanos = clock.nanos();
     roomBytes = Math.min(MOST_BYTES, storeBytes / STORE_BYTES_PER_BYTE);

@@ -1,6 +1,5 @@
 package io.tidemark.worker.sources;
 
-import java.util.Map;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
@@ -14,6 +13,7 @@ import io.tidemark.runtime.TimeSlice;
 import io.tidemark.types.RelationId;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;

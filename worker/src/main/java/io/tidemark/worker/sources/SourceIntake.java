@@ -177,7 +177,8 @@ final class SourceIntake implements AutoCloseable {
       }
       Ingestion sink = new Ingestion(dataflow, source, view::equals, false, roomBytes);
       int read =
-          poll(replay, sink.maxEvents(Math.min(maxEvents, allowance)), SourceReader.UNLIMITED, sink);
+          poll(
+              replay, sink.maxEvents(Math.min(maxEvents, allowance)), SourceReader.UNLIMITED, sink);
       synchronized (this) {
         allowances.computeIfPresent(view, (_, left) -> left - read);
         joinLevelReplays();

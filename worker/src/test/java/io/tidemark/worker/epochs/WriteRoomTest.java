@@ -1,21 +1,21 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.runtime.Clock;
-import io.tidemark.storage.Usage;
-import java.util.function.LongSupplier;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.query.WriteAdmission;
+import io.tidemark.runtime.Clock;
+import io.tidemark.storage.Usage;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class WriteRoomTest implements Clock {
   private static final int MEGABYTE = 1 << 20;
-  private static final long STORE_BYTES = 512 * MEGABYTE;
+  private static final long STORE_BYTES = 512L * MEGABYTE;
 
   private long nanos;
 
@@ -32,7 +32,7 @@ class WriteRoomTest implements Clock {
   @Test
   void aSecondLargeWriteWaitsForTheNextEpochButASmallOneDoesNot() {
     WriteRoom room = room(false, 1, () -> 0);
-    assertThat(room.forNextWrite().spend(1, 8 * MEGABYTE)).isFalse();
+    assertThat(room.forNextWrite().spend(1, 8L * MEGABYTE)).isFalse();
     assertThat(room.forNextWrite().admits(demand(MEGABYTE, true))).isFalse();
     assertThat(room.forNextWrite().admits(demand(100, true))).isTrue();
   }
@@ -42,7 +42,7 @@ class WriteRoomTest implements Clock {
     AtomicLong sent = new AtomicLong(100L * MEGABYTE);
     WriteRoom room = room(false, 1, sent::get);
     assertThat(room.forNextWrite().admits(demand(100, true))).isTrue();
-    sent.addAndGet(6 * MEGABYTE);
+    sent.addAndGet(6L * MEGABYTE);
     assertThat(room.forNextWrite().admits(demand(100, true))).isFalse();
   }
 
