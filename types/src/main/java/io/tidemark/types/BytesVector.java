@@ -44,7 +44,7 @@ public final class BytesVector extends Vector {
             SqlState.PROGRAM_LIMIT_EXCEEDED,
             "the strings of one batch of rows take more than %d MB".formatted(maxBytes >> 20));
       }
-      int length = Math.max(Math.addExact(used, count), data.length * 2);
+      int length = HeapGuard.grownLength(data.length, Math.addExact(used, count));
       data = HeapGuard.allocate(length, () -> Arrays.copyOf(data, length));
     }
   }

@@ -96,6 +96,11 @@ public final class HeapGuard {
         && tally.account.allocatedBytes.get() > SUSPECT_BYTES / 2;
   }
 
+  /** Returns the length that a byte array grows to. Doubling a large one would waste too much. */
+  public static int grownLength(int old, int needed) {
+    return Math.max(needed, old < HEAP_BYTES / 128 ? 2 * old : old + old / 4);
+  }
+
   /** Makes an array of scratch memory, unless it is refused. */
   public static <T> T allocate(long bytes, Supplier<T> array) {
     Tally tally = bytes < COUNTED_BYTES ? null : TALLIES.get();

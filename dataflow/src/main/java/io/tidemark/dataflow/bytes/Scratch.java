@@ -20,7 +20,9 @@ public final class Scratch {
   }
 
   public static byte[] atLeast(byte[] array, int length) {
-    return array.length >= length ? array : grown(array, Math.max(length, 2 * array.length));
+    return array.length >= length
+        ? array
+        : grown(array, HeapGuard.grownLength(array.length, length));
   }
 
   private static int[] grown(int[] array, int length) {

@@ -17,6 +17,9 @@ import java.util.stream.IntStream;
 final class Tally {
   static final int BATCH_ROWS = 1024;
 
+  /** A batch is copied several times on its way to the next node. */
+  private static final int BATCH_BYTES = 256 << 10;
+
   private final KeyTable strings = new KeyTable();
   private long[] weights = {};
   private int[] batchRows = {};
@@ -73,7 +76,8 @@ final class Tally {
     int number = 0;
     while (number < size()) {
       int count = 0;
-      for (; number < size() && count < BATCH_ROWS; number++) {
+      for (long bytes = 0; number < size() && count < BATCH_ROWS && bytes < BATCH_BYTES; number++) {
+        bytes += weights[number] == 0 ? 0 : strings().lengths[number];
         batchRows[count] = number;
         batchWeights[count] = weights[number];
         count += weights[number] == 0 ? 0 : 1;
