@@ -35,7 +35,10 @@ Where an aggregate lies depends on what is above it: it may be the view's table,
 - A ranking may look up its losers in the aggregate below it. A new ranking over a kept aggregate would see groups there that it has yet to load, so it keeps its own.
 - A group that fails counts the failed row in its size if rows can be retracted. Skipping would then give a wrong `count(*)`, so such an aggregate is built again.
 
-Joins cannot be loaded from. A join of raw events with a view whose columns change therefore still needs the history, although it has all those events in its own table. That is what I would build next.
+Joins and long rankings cannot be loaded from: a hot key has no bound, and an outer join does not store rows with a NULL key. But their views store their rows. So as a last resort, the
+new plan reads the old version's rows, which then stay as one more operator. That costs a second table, and is chosen only if it spares reading a source.
+
+A join of raw events with a view whose columns change therefore still needs the history, although it has all those events in its own table. That is what I would build next.
 
 ## Added columns
 

@@ -91,6 +91,25 @@ class ReplacementsTest {
             "SELECT k, v + 1 AS next FROM (SELECT DISTINCT ON (k) k, v, t FROM events ORDER BY k, v DESC, t) l",
             "SELECT t, count(*) FROM (SELECT DISTINCT ON (k) k, v, t FROM events ORDER BY k, v DESC, t) l GROUP BY t"),
         List.of(
+            "SELECT e.k, e.v, c.v AS w, c.t FROM events e JOIN carts c ON c.k = e.k",
+            "SELECT e.k, e.v + c.v AS both_ FROM events e JOIN carts c ON c.k = e.k",
+            "SELECT c.t, e.v FROM events e JOIN carts c ON c.k = e.k WHERE e.v > c.v AND c.v > 1",
+            "SELECT c.t, max(e.v), count(*) FROM events e JOIN carts c ON c.k = e.k GROUP BY c.t",
+            "SELECT e.v, c.v AS w FROM events e JOIN carts c ON c.k = e.k ORDER BY 1, 2 LIMIT 3"),
+        List.of(
+            "SELECT e.k, e.v, b.t FROM events e LEFT JOIN bag b ON b.k = e.k",
+            "SELECT e.v * 2 AS twice, coalesce(b.t, '?') AS t FROM events e LEFT JOIN bag b ON b.k = e.k",
+            "SELECT b.t, min(e.v) FROM events e LEFT JOIN bag b ON b.k = e.k GROUP BY b.t"),
+        List.of(
+            "SELECT k, v, t FROM events WHERE v > 1",
+            "SELECT k, v - 1 AS less FROM events WHERE v > 1 AND k < 4",
+            "SELECT t, sum(v) FROM events WHERE v > 1 GROUP BY t",
+            "SELECT t, sum(v) + 1 AS s FROM events WHERE v > 1 GROUP BY t",
+            "SELECT k, max(v) FROM events WHERE v > 1 GROUP BY k"),
+        List.of(
+            "SELECT k, v FROM events ORDER BY v DESC, k LIMIT 60",
+            "SELECT k, v + 1 AS next FROM (SELECT k, v FROM events ORDER BY v DESC, k LIMIT 60) l"),
+        List.of(
             "SELECT count(*) AS c, sum(v) AS s FROM events",
             "SELECT sum(v) + 1 AS s FROM events",
             "SELECT count(*) FROM events UNION ALL SELECT k FROM bag"));

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.graph;
 
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.pipeline.Exprs;
@@ -30,6 +31,10 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
   /** Returns how to get the wanted rows from those of a known plan, if that is plain to see. */
   static Optional<Derivation> of(Rel wanted, Rel known) {
     return Match.of(wanted, known).flatMap(Match::derivation);
+  }
+
+  BitSet columnsRead() {
+    return Exprs.columnsRead(joined(conditions, outputs));
   }
 
   /** Returns a plan of the wanted rows. */

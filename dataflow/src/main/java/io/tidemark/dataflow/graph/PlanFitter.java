@@ -45,14 +45,23 @@ final class PlanFitter {
     return worthy || below;
   }
 
+  /** Returns a plan that reads stored rows wherever its own follow from those of a stored plan. */
+  static Rel overRows(Rel rel, List<Rel> stored) {
+    for (Rel old : stored) {
+      Derivation found = Derivation.of(rel, old).orElse(null);
+      if (found != null) {
+        return found.over(KeptRows.of(harmless(old, found.columnsRead())));
+      }
+    }
+    return Rels.withInputs(rel, rel.inputs().stream().map(input -> overRows(input, stored)).toList());
+  }
+
   Rel fit(Rel rel) {
     if (rel instanceof Rel.Aggregate || rel instanceof Rel.TopN || rel instanceof Rel.Join) {
       for (Rel old : known) {
         Derivation found = Derivation.of(rel, old).orElse(null);
         if (found != null) {
-          BitSet needed = Exprs.columnsRead(found.outputs());
-          needed.or(Exprs.columnsRead(found.conditions()));
-          Rel kept = harmless(old, needed);
+          Rel kept = harmless(old, found.columnsRead());
           return found.over(
               keepsApart ? new Rel.Project(kept, Exprs.columnsOf(kept.types())) : kept);
         }

@@ -126,7 +126,8 @@ public final class Succession {
         List.of(
             view.plan(),
             new PlanFitter(old.plan(), false).fit(view.plan()),
-            new PlanFitter(old.plan(), true).fit(view.plan()));
+            new PlanFitter(old.plan(), true).fit(view.plan()),
+ PlanFitter.overRows(view.plan(), storedPlans()));
     Relation.View best = view;
     long leastReplays = Long.MAX_VALUE;
     for (Rel plan : plans.stream().distinct().toList()) {
@@ -140,7 +141,7 @@ public final class Succession {
               edgesOfNewNodes(compile(heir).nodes(), kept)
                   .filter(edge -> edge.origin() instanceof Edge.Events)
                   .count();
-          if (replays < leastReplays) {
+          if (replays < leastReplays && !storesAnew(heir, kept)) {
             best = heir;
             leastReplays = replays;
           }
@@ -150,6 +151,25 @@ public final class Succession {
       }
     }
     return best;
+  }
+
+  /** Returns the plans whose rows the old version stores apart from any operator's state. */
+  private List<Rel> storedPlans() {
+    return Stream.concat(
+            KeptRows.in(old.plan()),
+            holdsOnlyRows(oldNodes.getLast()) ? Stream.of(old.plan()) : Stream.empty())
+        .toList();
+  }
+
+  /** Returns whether a plan would store rows on its way that are not there already. */
+  private boolean storesAnew(Relation.View view, Map<Integer, Integer> kept) {
+    List<Node> nodes = compile(view).nodes();
+    return IntStream.range(0, nodes.size() - 1)
+        .anyMatch(node -> holdsOnlyRows(nodes.get(node)) && !kept.containsKey(node));
+  }
+
+  private static boolean holdsOnlyRows(Node node) {
+    return node instanceof Node.Storing || node instanceof Node.Appending;
   }
 
   /** Returns, for each node that can be kept, the position of the old one. */
@@ -209,7 +229,7 @@ public final class Succession {
   }
 
   private static boolean canBeLoaded(Node node) {
-    return node instanceof Node.Grouping || node instanceof Node.Listing;
+    return node instanceof Node.Grouping || node instanceof Node.Listing || holdsOnlyRows(node);
   }
 
   private static boolean feedsNewNode(int node, List<Node> nodes, Map<Integer, Integer> kept) {

@@ -242,6 +242,11 @@ final class ViewCompiler {
   }
 
   private List<Edge> edges(Rel rel) {
+    Optional<Rel> kept = KeptRows.under(rel);
+    if (kept.isPresent()) {
+      Traits traits = storedApart(edges(kept.get())).traits();
+      return List.of(new Edge(new Edge.Upstream(nodes.size() - 1), traits, Pipeline.identity(rel.types())));
+    }
     Optional<TimeFilter> timed = TimeFilter.of(rel);
     if (timed.isPresent()) {
       return List.of(expiring(timed.get()));

@@ -1,5 +1,8 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.layout.Chunks;
+import io.tidemark.dataflow.layout.CountedReader;
+import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.graph.Edge;
@@ -110,6 +113,14 @@ record NodeRunners(
     }
     if (!task.isStored() && task.node() instanceof Node.Listing node) {
       return new StoredRows(node.table(), new ListReader(node.topN(), node.table())::read);
+    }
+    if (!task.isStored() && task.node() instanceof Node.Unary kept) {
+      Input rows = kept.input();
+      RowReader reader =
+          kept instanceof Node.Appending
+              ? new Chunks(rows.types(), rows.key())
+              : new CountedReader(rows.types(), rows.key());
+      return new StoredRows(kept.table(), RowReader.of(task.graph().relation(), reader));
     }
     return StoredRows.of(StoredLayout.of(task.graph()));
   }

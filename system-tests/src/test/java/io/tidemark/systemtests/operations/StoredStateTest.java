@@ -184,7 +184,7 @@ class StoredStateTest {
                 "joined_groups",
                 "united",
                 "stream_join",
-                "stream_latest",
+                "stream_latest", "stream_top", "stream_ties", "appended", "two_streams", "stream_anti_join",
                 "climbing",
                 "timed_stream"));
     wider.replaceAll((_, query) -> "SELECT q.*, 1 AS extra FROM (%s) AS q".formatted(query));
