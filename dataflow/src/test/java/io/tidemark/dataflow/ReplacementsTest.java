@@ -189,6 +189,17 @@ class ReplacementsTest {
     compare("v");
   }
 
+  @Test
+  void aGroupThatANewConditionHidesFailsNoRead() {
+    start(1);
+    String query = "SELECT k, sum(100 / (v - 5000)) FROM events %s GROUP BY k";
+    engine.create("CREATE MATERIALIZED VIEW v AS " + query.formatted(""));
+    replace(query.formatted("WHERE k > 1"));
+    assertThat(replayed("v")).isEmpty();
+    engine.insert("events", "1,5000,1,a");
+    assertThat(compare("v")).isPositive();
+  }
+
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("tidemark.seeds", 40));
   }

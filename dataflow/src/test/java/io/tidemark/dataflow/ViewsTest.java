@@ -287,6 +287,21 @@ class ViewsTest {
   }
 
   @Test
+  void theOldestRejectedEventsGoOnceAShardHasItsShare() {
+    // Each of so many shards keeps 64 batches, and equal rows all go to one.
+    Engine wide =
+        new Engine(1024, 1)
+            .create("CREATE SOURCE noisy (n int) WITH (connector = 'test')")
+            .create("CREATE MATERIALIZED VIEW trouble AS SELECT count(*) FROM tidemark.rejected_events")
+            .commit();
+    for (int epoch = 0; epoch < 70; epoch++) {
+      wide.insert("tidemark.rejections", "noisy,0,1,bad,again").step();
+    }
+    assertThat(wide.read("tidemark.rejected_events")).hasSize(64);
+    assertThat(wide.read("trouble")).containsExactly("64");
+  }
+
+  @Test
   void manyRejectedEventsOfADroppedSourceGoOverSeveralEpochsAndSpareItsSuccessors() {
     String create = "CREATE SOURCE noisy (n int) WITH (connector = 'test')";
     Engine wide = new Engine(1, 1).create(create).create(create.replace("noisy", "quiet"));

@@ -34,6 +34,8 @@ final class Versions {
         .findFirst()
         .orElseThrow()
         .replace("CREATE", "CREATE OR REPLACE")
+        // It passes every order, and keeps the new version from taking over the old one's state.
+        .replace("FROM orders", "FROM orders WHERE quantity > -" + version)
         .replace(COUNT, version + " * " + COUNT);
   }
 

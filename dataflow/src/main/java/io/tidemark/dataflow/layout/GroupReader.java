@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.layout;
 
+import io.tidemark.dataflow.pipeline.PartialPipeline;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.aggregate.GroupDecoder;
 import io.tidemark.dataflow.pipeline.Pipeline;
@@ -25,6 +27,8 @@ public final class GroupReader implements RowReader.OfSingleRows {
   private final int[] wanted;
   private final Vector[] columns;
   private final List<FailedRow> failures = new ArrayList<>();
+  private boolean hidesByKey;
+  private @Nullable PartialPipeline byKey;
 
   public GroupReader(AggregateSpec spec, Pipeline output, BitSet wanted) {
     this(spec, output, wanted, false);
@@ -48,7 +52,10 @@ public final class GroupReader implements RowReader.OfSingleRows {
     Batch rows = runner.run(decoder.decode(keys, values), decoder.failures());
     failures.clear();
     for (RowFailure failure : runner.failures()) {
-      failures.add(failedRow(failure.error(), decoder.keyOf(keys, failure.row())));
+      Vector[] key = decoder.keyOf(keys, failure.row());
+      if (!isLeftOut(key)) {
+        failures.add(failedRow(failure.error(), key));
+      }
     }
     for (int i = 0; i < wanted.length; i++) {
       columns[wanted[i]] = rows.column(i);
@@ -59,6 +66,24 @@ public final class GroupReader implements RowReader.OfSingleRows {
   @Override
   public int entryOf(int row) {
     return decoder.storedRow(runner.inputRow(row));
+  }
+
+  /** Has a group that fails count for nothing if the conditions on its key leave it out. */
+  GroupReader hidingByKey() {
+    hidesByKey = true;
+    return this;
+  }
+
+  private boolean isLeftOut(Vector[] key) {
+    if (!hidesByKey) {
+      return false;
+    }
+    Vector[] known = Batch.vectorsOf(output.inputTypes());
+    for (int column = 0; column < key.length; column++) {
+      known[column] = KeyCodec.isLossless(keyTypes.get(column)) ? key[column] : known[column];
+    }
+    byKey = byKey == null ? new PartialPipeline(output) : byKey;
+    return byKey.run(known) == null;
   }
 
   private FailedRow failedRow(SqlException error, Vector[] key) {

@@ -43,7 +43,11 @@ record GroupedLayout(Relation relation, Node.Grouping grouping, Pipeline output)
 
   @Override
   public RowReader newReader(BitSet wanted) {
-    return new GroupReader(grouping.spec(), output, wanted);
+    GroupReader reader = new GroupReader(grouping.spec(), output, wanted);
+    // A kept aggregate may have groups that the view's own WHERE would never have let in.
+    return relation instanceof Relation.View view && view.inheritance() != null
+        ? reader.hidingByKey()
+        : reader;
   }
 
   @Override
