@@ -292,7 +292,8 @@ class ViewsTest {
     Engine wide =
         new Engine(1024, 1)
             .create("CREATE SOURCE noisy (n int) WITH (connector = 'test')")
-            .create("CREATE MATERIALIZED VIEW trouble AS SELECT count(*) FROM tidemark.rejected_events")
+            .create(
+                "CREATE MATERIALIZED VIEW trouble AS SELECT count(*) FROM tidemark.rejected_events")
             .commit();
     for (int epoch = 0; epoch < 70; epoch++) {
       wide.insert("tidemark.rejections", "noisy,0,1,bad,again").step();

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.graph;
 
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.pipeline.Exprs;
@@ -11,6 +10,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.types.codec.KeyCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;

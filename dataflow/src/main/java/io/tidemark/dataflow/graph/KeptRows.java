@@ -5,6 +5,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.types.SqlType;
 import java.util.Optional;
 import java.util.stream.Stream;
+
 /**
  * Marks the part of a plan whose rows an earlier version of the view has stored. The mark is a
  * condition that always holds, in a spelling that the planner never writes.

@@ -53,7 +53,8 @@ final class PlanFitter {
         return found.over(KeptRows.of(harmless(old, found.columnsRead())));
       }
     }
-    return Rels.withInputs(rel, rel.inputs().stream().map(input -> overRows(input, stored)).toList());
+    return Rels.withInputs(
+        rel, rel.inputs().stream().map(input -> overRows(input, stored)).toList());
   }
 
   Rel fit(Rel rel) {

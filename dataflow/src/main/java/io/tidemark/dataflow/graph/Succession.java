@@ -127,7 +127,7 @@ public final class Succession {
             view.plan(),
             new PlanFitter(old.plan(), false).fit(view.plan()),
             new PlanFitter(old.plan(), true).fit(view.plan()),
- PlanFitter.overRows(view.plan(), storedPlans()));
+            PlanFitter.overRows(view.plan(), storedPlans()));
     Relation.View best = view;
     long leastReplays = Long.MAX_VALUE;
     for (Rel plan : plans.stream().distinct().toList()) {

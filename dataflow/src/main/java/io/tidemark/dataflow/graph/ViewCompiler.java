@@ -245,7 +245,8 @@ final class ViewCompiler {
     Optional<Rel> kept = KeptRows.under(rel);
     if (kept.isPresent()) {
       Traits traits = storedApart(edges(kept.get())).traits();
-      return List.of(new Edge(new Edge.Upstream(nodes.size() - 1), traits, Pipeline.identity(rel.types())));
+      return List.of(
+          new Edge(new Edge.Upstream(nodes.size() - 1), traits, Pipeline.identity(rel.types())));
     }
     Optional<TimeFilter> timed = TimeFilter.of(rel);
     if (timed.isPresent()) {

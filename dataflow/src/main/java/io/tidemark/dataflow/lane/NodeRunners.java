@@ -1,8 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.layout.Chunks;
-import io.tidemark.dataflow.layout.CountedReader;
-import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.graph.Edge;
@@ -17,7 +14,10 @@ import io.tidemark.dataflow.join.Expansion;
 import io.tidemark.dataflow.join.JoinOperator;
 import io.tidemark.dataflow.join.PacedJoin;
 import io.tidemark.dataflow.join.PacedUnnest;
+import io.tidemark.dataflow.layout.Chunks;
+import io.tidemark.dataflow.layout.CountedReader;
 import io.tidemark.dataflow.layout.GroupReader;
+import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.Exprs;
 import io.tidemark.dataflow.pipeline.Pipeline;

@@ -1,9 +1,8 @@
 package io.tidemark.dataflow.layout;
 
-import io.tidemark.dataflow.pipeline.PartialPipeline;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.aggregate.GroupDecoder;
+import io.tidemark.dataflow.pipeline.PartialPipeline;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.pipeline.RowFailure;
@@ -17,6 +16,7 @@ import io.tidemark.types.text.TextFormat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads an aggregate's table through a pipeline, computing only what the wanted columns need. */
 public final class GroupReader implements RowReader.OfSingleRows {

@@ -184,7 +184,12 @@ class StoredStateTest {
                 "joined_groups",
                 "united",
                 "stream_join",
-                "stream_latest", "stream_top", "stream_ties", "appended", "two_streams", "stream_anti_join",
+                "stream_latest",
+                "stream_top",
+                "stream_ties",
+                "appended",
+                "two_streams",
+                "stream_anti_join",
                 "climbing",
                 "timed_stream"));
     wider.replaceAll((_, query) -> "SELECT q.*, 1 AS extra FROM (%s) AS q".formatted(query));
@@ -357,7 +362,7 @@ class StoredStateTest {
   }
 
   private static void awaitEvents(Connection sql, int count) throws Exception {
-    int sends = count == ALL_EVENTS ? 3 : count == STORED_EVENTS ? 2 : 1;
+    int sends = count > ALL_EVENTS ? 4 : count == ALL_EVENTS ? 3 : count == STORED_EVENTS ? 2 : 1;
     await(
         sql,
         "SELECT sum(next_offset) FROM tidemark.source_offsets WHERE source IN ('events', 'items')",
