@@ -30,8 +30,26 @@ copy or add up columns keep their batches of 4,096.
 A join, a ranking or an expiry in a view that has such a function always uses its backlog, and stops once the view has really sent too much. A function that
 makes much of an aggregate's or another view's rows is only guarded. If a burst does not fit, its view is suspended with that reason.
 
+## What was measured
+
+An agent collected the heap whenever it grew, and noted what was left. Nodes had 1 GiB, so 256 MB of heap, on a machine that other jobs shared. Each row is one run.
+
+| test | CPUs seen | most live heap, MB |
+| --- | --- | --- |
+| The costly events, before | 32 | Nodes died in two runs of two. |
+| The same, with polls sized | 32 | 68 |
+| `CostlyInputTest`, seeds 1 to 3 | 32 | 88 |
+| Seeds 1 to 9, before pages of scans were bounded in bytes | 32 | 192 |
+| Seeds 10 to 18 | 2 | 149 |
+| `LargeWritesTest` with 5 million rows, and 600,000 into five indexes | 32 | 80 |
+| `BurstLimitsTest` | 8 | 69 |
+| `FailingViewsTest`, whose views run into the guard | 32 | 123 |
+
+The high peaks came with rows of 500 kB. A ranking keeps its first 1,024 rows in about eight copies, whatever their size, and only the guard bounds that.
+
 ## What we got wrong
 
+- A scan sized each page by the rows before it, so a run of long rows after short ones came in one page, and in five copies. A page that outgrows 2 MB is now read again with fewer rows.
 - The first guess was that sizing polls would do. The hot shard's node still held 170 MB after collections. Each lane kept up to 8 MB of buffers for deltas
   and 6 MB for the exchange, sizes that had been chosen for large heaps.
 - A combiner reported 32 bytes for each group, also for `max(note)` over notes of 500 kB.

@@ -2,6 +2,8 @@ package io.tidemark.storage;
 
 import io.tidemark.storage.shard.ScatteredReads;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,35 @@ public interface ShardReader {
       int limit,
       BytesVector keys,
       BytesVector values);
+
+  /**
+   * Replaces the vectors' rows with a page of a scan, and returns whether more may follow. Long
+   * rows can come after any number of short ones, so a page has fewer rows if they take megabytes.
+   */
+  default boolean scanPage(
+      TableId table,
+      KeyRange range,
+      byte @Nullable [] after,
+      int limit,
+      BytesVector keys,
+      BytesVector values) {
+    for (int rows = limit; ; rows = Math.max(1, rows / 4)) {
+      keys.clear();
+      values.clear();
+      keys.maxBytes = rows == 1 ? Integer.MAX_VALUE : 2 << 20;
+      values.maxBytes = keys.maxBytes;
+      try {
+        return scan(table, range, after, rows, keys, values) == rows;
+      } catch (SqlException e) {
+        if (rows == 1 || e.state() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
+          throw e;
+        }
+      } finally {
+        keys.maxBytes = Integer.MAX_VALUE;
+        values.maxBytes = Integer.MAX_VALUE;
+      }
+    }
+  }
 
   /**
    * Appends the last rows in a range of an ordered table, the greatest key first, as a scan does.

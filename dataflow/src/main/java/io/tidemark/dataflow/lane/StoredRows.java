@@ -76,16 +76,15 @@ record StoredRows(TableId table, RowReader reader) {
     byte[] after = from;
     long bytes = 0;
     do {
-      keys.clear();
-      values.clear();
-      int count = state.scan(table, KeyRange.ALL, after, pageRows, keys, values);
+      boolean more = state.scanPage(table, KeyRange.ALL, after, pageRows, keys, values);
+      int count = keys.size;
       pages.accept(keys, values);
       long storedBytes = reader.bytesOf(keys, values);
       // A stored entry may be a chunk of many rows.
       long rows = Math.max(count, storedBytes / TYPICAL_ROW_BYTES);
       long pageBytes = Math.max(storedBytes, cost.of(rows, storedBytes) / HARMLESS_GROWTH);
       bytes += storedBytes;
-      after = count == pageRows ? keys.bytes(count - 1) : null;
+      after = more ? keys.bytes(count - 1) : null;
       pageRows =
           Math.clamp(
               Math.min(maxBytes, PAGE_BYTES) * count / (pageBytes + 1),

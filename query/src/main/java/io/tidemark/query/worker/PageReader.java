@@ -95,14 +95,13 @@ final class PageReader implements RowSource {
   }
 
   private void readChunk(ShardReader from) {
-    keys.clear();
-    values.clear();
-    int count = from.scan(table, range, lastKey, chunkRows, keys, values);
+    boolean more = from.scanPage(table, range, lastKey, chunkRows, keys, values);
+    int count = keys.size;
     int bytes = keys.used + values.used;
     execution.spend(count + bytes / 128);
     rowsLeft -= count;
     bytesLeft -= bytes;
-    lastKey = count < chunkRows ? null : keys.bytes(count - 1);
+    lastKey = more ? keys.bytes(count - 1) : null;
     if (lastKey == null) {
       rowsLeft -= ROWS_PER_SHARD;
       shard = ++finished < shards.length ? others.apply(shards[finished]) : null;

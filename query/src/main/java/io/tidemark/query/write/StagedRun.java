@@ -145,11 +145,13 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
     for (int rows = 0; rows < Upload.PIECE_ROWS && bytes < Upload.PIECE_BYTES; ) {
       BytesVector keys = new BytesVector();
       BytesVector values = new BytesVector();
-      int count = target.shard().scan(layout.table(), KeyRange.ALL, after, limit, keys, values);
+      boolean more =
+          target.shard().scanPage(layout.table(), KeyRange.ALL, after, limit, keys, values);
+      int count = keys.size;
       if (count > 0) {
         addSteps(table, opposite(decoder.decode(keys, values)));
       }
-      if (count < limit) {
+      if (!more) {
         return null;
       }
       after = keys.bytes(count - 1);

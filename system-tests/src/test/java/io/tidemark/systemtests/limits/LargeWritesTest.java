@@ -74,6 +74,23 @@ class LargeWritesTest extends SmallClusterTest {
   }
 
   @Test
+  void longRowsAfterManyShortOnesAreReadAFewAtATime() throws Exception {
+    small.run("CREATE TABLE pages (id int PRIMARY KEY, body text)");
+    small.run("INSERT INTO pages SELECT n, '' FROM generate_series(1, 20000) n");
+    for (int first = 20_001; first < 20_100; first += 20) {
+      small.run(
+          "INSERT INTO pages SELECT %d + n, repeat('a', 400000) || n %% 2 FROM generate_series(0, 19) n"
+              .formatted(first));
+    }
+    assertThat(small.run("SELECT sum(length(body)) FROM pages")).isEqualTo("40000100");
+    small.run("CREATE MATERIALIZED VIEW letters AS SELECT sum(length(body)) AS n FROM pages");
+    assertThat(small.run("SELECT n FROM letters")).isEqualTo("40000100");
+    small.run("TRUNCATE pages");
+    assertThat(small.run("SELECT n FROM letters")).isNull();
+    small.run("DROP TABLE pages CASCADE");
+  }
+
+  @Test
   void aDeleteThatScansForLongLetsEpochsGoOn() throws Exception {
     small.run("CREATE TABLE notes (id int PRIMARY KEY, note text)");
     for (int part = 0; part < 4; part++) {
