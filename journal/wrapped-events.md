@@ -57,3 +57,9 @@ header either: a tombstone has no value to tell the two apart, and its delete wa
 
 **A wrong guess.** A registry's header seemed safe to strip from any key. But `LongSerializer` writes 3,224,115 as a zero, four more bytes
 and `123`. A header now needs an id other than zero, and eight bytes count as a framed number only if the value is not bare.
+
+## What real Debezium showed
+
+`DebeziumTest` runs the embedded engine against PostgreSQL. Placeholders, decimals, arrays and changes of keys were as the scripted cases had
+them. Infinity was not: Debezium 3.7 writes an infinite `timestamp` as an end of a long's range, and an infinite `date` as a day in the
+year 5,877,611. Both were rejected until then. It also drops trailing zeros from a numeric with no declared scale, which nothing can restore.

@@ -117,6 +117,13 @@ class NestedValuesTest {
           && state.equals("57P03")
           && System.nanoTime() - deadline < 0);
       assertThat(answer).isEqualTo(succeed(gateway, "select 40 * 5000 * 1000::bigint"));
+      assertThat(
+              Answer.of(
+                  gateway,
+                  "select jsonb_array_length(('[' || repeat('1,', 2000000) || '1]')::jsonb)"))
+          .isInstanceOfSatisfying(
+              Answer.Failure.class,
+              failure -> assertThat(failure.message()).contains("at most 500000 values"));
       assertThat(Answer.of(gateway, "select (repeat('[', 100000) || repeat(']', 100000))::jsonb"))
           .isInstanceOfSatisfying(
               Answer.Failure.class, failure -> assertThat(failure.state()).isEqualTo("54001"));

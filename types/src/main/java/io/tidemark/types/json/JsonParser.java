@@ -17,6 +17,12 @@ public final class JsonParser {
   /** Every function that walks a value recurses this deep at most. */
   public static final int MAX_DEPTH = 200;
 
+  /** Taking a document apart costs about 80 bytes for each value, however short that is. */
+  private static final int MAX_VALUES = 500_000;
+
+  /** More than a document that is checked in parts has. */
+  private static final int MAX_PARTS = 500;
+
   /** Exponents that are written out may add this many digits, besides a multiple of the text. */
   private static final int FREE_DIGITS = 2 << 10;
 
@@ -28,18 +34,20 @@ public final class JsonParser {
   private final WrittenFields fields = new WrittenFields();
   private int at;
   private long digitsLeft;
+  private int valuesLeft;
 
-  private JsonParser(byte[] text, int from, int to, @Nullable JsonWriter out, int freeDigits) {
+  private JsonParser(byte[] text, int from, int to, @Nullable JsonWriter out, boolean isPart) {
     this.text = text;
     this.at = from;
     this.end = to;
     this.out = out;
-    digitsLeft = freeDigits + (long) DIGITS_PER_BYTE * (to - from);
+    valuesLeft = isPart ? MAX_VALUES / MAX_PARTS : MAX_VALUES;
+    digitsLeft = (isPart ? 0 : FREE_DIGITS) + (long) DIGITS_PER_BYTE * (to - from);
   }
 
   /** Fails exactly if {@link #normalize} would. */
   public static void check(byte[] text, int from, int to) {
-    new JsonParser(text, from, to, null, FREE_DIGITS).document();
+    new JsonParser(text, from, to, null, false).document();
   }
 
   /**
@@ -48,27 +56,27 @@ public final class JsonParser {
    * @throws SqlException if it is not JSON, is too deep, or has what text or a numeric cannot hold
    */
   public static Json normalize(byte[] text, int from, int to) {
-    return normalize(text, from, to, FREE_DIGITS);
+    return normalize(text, from, to, false);
   }
 
   public static Json normalize(Json value) {
     return normalize(value.bytes, value.from, value.to);
   }
 
-  private static Json normalize(byte[] text, int from, int to, int freeDigits) {
+  private static Json normalize(byte[] text, int from, int to, boolean isPart) {
     JsonWriter out = new JsonWriter(to - from + (to - from) / 4 + Long.BYTES);
-    new JsonParser(text, from, to, out, freeDigits).document();
+    new JsonParser(text, from, to, out, isPart).document();
     return out.toJson();
   }
 
-  /** Like {@link #check}, but so strict with exponents that any document of such parts passes. */
+  /** Like {@link #check}, but so strict that any document of a few hundred such parts passes. */
   public static void checkPart(byte[] text, int from, int to) {
-    new JsonParser(text, from, to, null, 0).document();
+    new JsonParser(text, from, to, null, true).document();
   }
 
   /** Like {@link #normalize}, and as strict as {@link #checkPart}. */
   public static Json normalizePart(byte[] text, int from, int to) {
-    return normalize(text, from, to, 0);
+    return normalize(text, from, to, true);
   }
 
   private void document() {
@@ -80,6 +88,11 @@ public final class JsonParser {
   }
 
   private void value(int depth) {
+    if (--valuesLeft < 0) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a JSON document has at most %d values".formatted(MAX_VALUES));
+    }
     int first = peek();
     if (depth == MAX_DEPTH && (first == '{' || first == '[')) {
       throw new SqlException(
