@@ -168,9 +168,7 @@ public final class Shortlists implements Operator {
     byte[] old = list.bound;
     list.bound = NO_BOUND;
     if (best.size() < size[0]) {
-      BytesVector last = new BytesVector();
-      last.add(best.element());
-      list.bound = format.peerPrefix(last, 0);
+      list.bound = boundOf(best);
     }
     input.scan(
         partition,
@@ -186,6 +184,21 @@ public final class Shortlists implements Operator {
           list.rows += count;
           rank.accept(picker.pick(batch, passed, count));
         });
+  }
+
+  /** Any number of rows may tie with the last of these, so it is left out unless it is needed. */
+  private byte[] boundOf(PriorityQueue<byte[]> worstFirst) {
+    byte[] last = peersOf(worstFirst.element());
+    while (worstFirst.size() >= places && Arrays.equals(peersOf(worstFirst.element()), last)) {
+      worstFirst.remove();
+    }
+    return worstFirst.size() < places ? last : peersOf(worstFirst.element());
+  }
+
+  private byte[] peersOf(byte[] row) {
+    BytesVector rows = new BytesVector();
+    rows.add(row);
+    return format.peerPrefix(rows, 0);
   }
 
   /** Takes the last rows out of the ranking, unless they are too many for one epoch. */
