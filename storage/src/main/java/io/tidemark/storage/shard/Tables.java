@@ -216,12 +216,7 @@ final class Tables {
     int[] count = {0};
     old.forEach(row -> count[0] += isKept.test(row) ? 1 : 0);
     RowMap packed = new RowMap(memory, table.id, count[0]);
-    Key key = packed.newKey();
-    old.forEach(row -> {
-      if (isKept.test(row)) {
-        Row.copy(row, packed.add(packed.seek(key.setFrom(row)), key, Row.bytes(row)));
-      }
-    });
+    packed.fillFrom(old, isKept);
     excludingReaders(() -> table.rows = packed);
     old.free();
   }

@@ -57,7 +57,18 @@ final class KeyIndex {
       Native.putLong(entry(leaf, at) + ROW, row);
       return;
     }
-    at = ~at;
+    insert(groupAt, branch, ~at, key, row);
+  }
+
+  /** Adds a key that is greater than all others, of which none has been removed. */
+  void append(Key key, long row) {
+    Branches group = groups.getLast();
+    insert(groups.size() - 1, group.size() - 1, count(group.target(group.size() - 1)), key, row);
+  }
+
+  private void insert(int groupAt, int branch, int at, Key key, long row) {
+    Branches group = groups.get(groupAt);
+    long leaf = group.target(branch);
     if (count(leaf) == LEAF_ENTRIES) {
       // Keys that come in order leave full leaves behind.
       boolean appends =

@@ -1,4 +1,6 @@
 package io.tidemark.storage.table;
+import io.tidemark.storage.memory.Prefetch;
+import java.util.function.LongPredicate;
 
 import static java.util.Objects.requireNonNull;
 
@@ -72,12 +74,17 @@ public final class RowMap {
 
   /** Adds a tombstone of version zero in a cell of this size, and returns its address. */
   public long add(int miss, Key key, int bytes) {
+    return initialize(insert(miss, key, bytes), key);
+  }
+
+  /** Enters a new cell in the hash index, and returns its reference. */
+  private int insert(int miss, Key key, int bytes) {
     int reference = heap.allocate(bytes);
     while (!index.insert(~miss, HashIndex.entry(key.hash, reference))) {
       replaceIndex(index.grown(1));
       miss = seek(key);
     }
-    return initialize(reference, key);
+    return reference;
   }
 
   /** As {@link #add}, in place of a row. That row's cell is freed. */
@@ -124,6 +131,36 @@ public final class RowMap {
       collect(cursor, Page.MAX_ROWS, page);
       for (int i = 0; i < page.size(); i++) {
         action.accept(page.row(i));
+      }
+    } while (cursor.advancePast(page));
+  }
+
+  /**
+   * Copies some rows of the same table's other map into this one, which is empty. The shard's
+   * writer waits meanwhile, so each page's slots are fetched together.
+   */
+  public void fillFrom(RowMap other, LongPredicate isKept) {
+    Page page = new Page();
+    Cursor cursor = new Cursor(KeyRange.ALL, null);
+    Key key = newKey();
+    long[] rows = new long[Page.MAX_ROWS];
+    long[] homes = new long[Page.MAX_ROWS];
+    do {
+      other.collect(cursor, Page.MAX_ROWS, page);
+      int count = 0;
+      for (int i = 0; i < page.size(); i++) {
+        if (isKept.test(page.row(i))) {
+          rows[count] = page.row(i);
+          homes[count++] = index.addressOf(index.home(key.setFrom(page.row(i)).hash));
+        }
+      }
+      Prefetch.each(homes, 0, count, HashIndex.USUAL_PROBE_BYTES);
+      for (int i = 0; i < count; i++) {
+        long copy = heap.address(insert(seek(key.setFrom(rows[i])), key, Row.bytes(rows[i])));
+        Row.copy(rows[i], copy);
+        if (order != null) {
+          order.append(key, copy);
+        }
       }
     } while (cursor.advancePast(page));
   }
