@@ -26,8 +26,29 @@ nodes with 16 shards, on 11 CPUs that other jobs shared, at a load of 50 to 85 o
 | 200,000 events of 997 items into a hop of 288 steps | **4.1 s** | **4.5 s** |
 | A million events into a count above their average, on 3 CPUs | 1.5 s | not run |
 
-The misses were not profiled. The expiry emits only 50,000 rows an epoch, so we suspect the store's work on one shard of 6 million keys. The
-hop makes some 300,000 ordered keys in its first epochs, with code that is not compiled yet.
+### Why those waits were long
+
+A second program followed how far `now()` trailed the clock, on three new nodes of 1 GiB with 16 shards and no warm-up. They had 12 CPUs of a machine
+at a load of 30 to 80, and a profiler. Its hop reads a table. Each figure is the worst moment of one run, in seconds.
+
+| allowance | hop | expiry | ties |
+| --- | --- | --- | --- |
+| By bytes | **3.1** | **4.6**, and over 2 for 20 s | 1.4 |
+| Also by time: 50 ms of each lane, once a view has emitted a megabyte | **3.4** | **2.6** | not run |
+| And a hop's first megabytes are timed too, and keys in order share a walk through their block on disk | **2.7** | **2.9** | 1.2 |
+| And the store's copy of a table prefetches, and appends in order. The hop ran after the expiry, so its code was warmer. | **2.1** | **2.04** | not run |
+
+- **Rows cost far more than their bytes.** The expiring rows had been evicted, and each was looked up on disk twice, so an epoch took 0.8 s. Three
+  epochs may queue, which makes the wait four times an epoch's length. The time limit removed that steady lag.
+- **The expiry's remaining peaks are the store's.** Eviction and the removal of tombstones copy a whole table while the shard's writer waits, and all
+  rows of users' tables lie in one shard.
+- **The hop's peak is in a node's first seconds.** The compiler then takes half of the CPU time and the lanes interpret. From the fourth second on the
+  wait was at most 1.6 s. On three starved CPUs, `BurstLimitsTest` at a tenth of the size still waited 4.9 s for the hop and 2.4 s for the ties.
+
+We had guessed that the expiry was slow in memory, on one large shard.
+
+The time limit ends only loops that can stop anywhere. A join that fits its bytes still runs at once, because on a slow machine its view would otherwise
+refuse reads in every epoch. A deadline on the wall clock was not built: under load it would pass before the last shards had their turn.
 
 ## Options that were not built
 
@@ -54,4 +75,5 @@ None of these was timed.
 
 - A long list that shows `row_number()` reads each segment that an epoch's changes touch, at once.
 - A table's writers are not slowed by a view's backlog.
-- The allowance counts bytes and not time, so an epoch's length depends on what the rows cost further on.
+- The allowance times only the operator's own turn, and not what its rows cost in later stages and on replicas.
+- The store's copy of a table, when it evicts.

@@ -51,7 +51,7 @@ the old layout's cost grows with it.
 We expected aggregating first to halve `fleet_revenue`. In short epochs nearly every event has a key of its own, so one put becomes
 another. What it gains is state that stops growing, and a dimension whose changes cost one row.
 
-## Not built
+## Since then
 
-`rank()` over rows that can be retracted is now the dearest pipeline, since each change moves an ordered key. A reserve by unique key, as
-`row_number()` has, would avoid that. But its refill reads a whole partition and may meet a million ties, which would have to be paced.
+All eleven pipelines were checked against PostgreSQL on a cluster, with 200,000 events. `rank()` over sums, which was the dearest of them,
+[now finds its losers in the aggregate](ranking-in-place.md).

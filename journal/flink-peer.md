@@ -107,6 +107,22 @@ Profiles of warm-up and run together, on 4 or 6 cores with 8 or 15 seconds of wa
   also keep one row where several tie.
 - No other design was built after these profiles, in which no operator exceeds a quarter.
 
+### With a warm-up of the nodes, panes and cheaper ordered keys
+
+One run of each at the commit "Widen a shortlist short of a tie that it does not need", with 10 million events, 4 engine cores and 30 seconds of warm-up. Four ran at a time on a
+32-core AMD EPYC (family 25). q8 had 50 million events, and Flink's state on the heap. Each table was right. The time ran out before q6, q11, q15 and q17.
+
+| thousand events per CPU second | q4 | q5 | q7 | q8 | q9 | q16 | q18 | q19 | geometric mean |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Tidemark | 418 | 488 | 1,001 | 228 | 161 | 273 | 283 | 269 | |
+| Flink | 87 | 110 | 98 | 71 | 70 | 116 | 133 | 127 | |
+| ratio | 4.78 | 4.45 | 10.19 | 3.20 | 2.29 | 2.36 | 2.12 | 2.12 | 3.38 |
+| ratio of release 0.1.0, on another machine | 4.24 | 2.37 | 8.40 | 1.87 | 1.90 | 2.19 | 2.34 | 2.27 | 2.77 |
+
+The goal of 5 is **missed**. q9, q18 and q19 store 60 to 160 bytes of each event in three copies and their logs, while Flink keeps one copy on its heap and discards its output.
+q16 adds each event to up to four distinct sets. In profiles of q5, q6 and q11, operators and replicas took 25 to 36% of what the compiler left, and reading Kafka a fifth.
+Faster operators alone therefore cannot close the gap.
+
 ## The back office
 
 `peer/scripts/backoffice.sql` lists what is rewritten in Flink's favour. Every run that was started:
@@ -123,6 +139,20 @@ Profiles of warm-up and run together, on 4 or 6 cores with 8 or 15 seconds of wa
 The catalog and the payments come on top: 22.1 and 19.8 million in the last run, where 4517b0c did 105,700. Two things flatter these figures.
 Short histories have few payments, since those follow their orders by up to a minute. And filling Kafka with 100 million
 events took five minutes, so payments were already expiring from `card_velocity`, which was empty when it was checked. The smaller runs checked it with rows.
+
+### Against release 0.1.0
+
+The goal is half of the release's CPU time for each event, and it is **missed**. Both commits ran at the same time, each on its own 4 engine cores of a very busy
+machine, and swapped cores between pairs. Each had 4 million events of the main job, 800,000 keys, nodes of 4 GiB and 15 s of warm-up. All tables were right.
+
+| CPU seconds for 4.93 million events | pair 1 | pair 2 |
+| --- | --- | --- |
+| release 0.1.0 | 106.1 | 89.8 |
+| the commit "Copy a table's kept rows with their slots fetched together" | 71.0 | 64.5 |
+| ratio | 0.67 | 0.72 |
+
+A profile from before the cheaper ordered keys is flat: the leader's operators and puts take 31%, replicas 17%, the collector 13% in heaps of 1 GiB, the compiler 9% and reading Kafka 8%.
+The catalog is stored four times: as the source, in each of two joins, and as the ranking's losers. Sharing the joins' copy is the next saving, and was not built.
 
 ## Wrong guesses
 

@@ -55,3 +55,14 @@ On the same overloaded machine, with a profiler attached for most of them, views
 0.5 to 0.9 s. A third of the CPU was the collector, in nodes of 3 GB, and 5% was compiling the whole catalog again on each worker. Most of the time is
 the eight or so epochs of a build, so a view of users' tables now loads in one, and other loads grow fourfold while they are quick.
 After the first of those changes, on the second machine, eight views at about the 870th took 0.6 to 1.5 s, and five of them under a second.
+
+A later profile showed two costs that grew with the catalog, each paid twice for a view: workers compiled all views, and a new plan's first epoch asked every
+task in every shard for unfinished work. A plan now takes over the graphs of views that are equal in the plan before, with equal inputs. It asks only the
+other tasks, unless the last epoch left work in that shard. The whole catalog is still sent to each node.
+
+| three nodes of 3 GB, 256 shards, profiled, on a busy machine | the first 12 views, s | views 1,001 to 1,036, s |
+| --- | --- | --- |
+| before, on 3 CPUs that were shared for the first 16 of those | 0.29 to 1.44 | 0.57 to 1.90 |
+| after, on 12 CPUs | 0.13 to 0.40 | 0.21 to 0.40 |
+
+The rows had different CPUs, so compare only within a row. The views were sums over a table and over a source, joins of those, and top tens.

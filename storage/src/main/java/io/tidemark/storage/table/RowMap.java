@@ -1,14 +1,14 @@
 package io.tidemark.storage.table;
-import io.tidemark.storage.memory.Prefetch;
-import java.util.function.LongPredicate;
 
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.memory.Memory;
+import io.tidemark.storage.memory.Prefetch;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
