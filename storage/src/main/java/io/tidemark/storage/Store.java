@@ -36,8 +36,14 @@ public interface Store extends AutoCloseable {
 
   long memoryBudgetBytes();
 
-  /** Takes no lock, and a few microseconds. */
+  /** Visits every copy, but takes no lock. */
   Usage usage();
+
+  /** Returns {@link Usage#pressure}, without the visits. */
+  double pressure();
+
+  /** Returns {@link Usage#freeDiskShare}, by the segments' size of at most a second ago. */
+  double freeDiskShare();
 
   /** Says what holds each byte. It visits every table, and may wait a moment for writers. */
   List<Holding> holdings();

@@ -70,6 +70,12 @@ final class Checkpointer {
     }
   }
 
+  int unsavedCount() {
+    synchronized (unsaved) {
+      return unsaved.size();
+    }
+  }
+
   /** Makes the checkpoints so far durable, and deletes the files that they replace. */
   synchronized void save() {
     List<Unsaved> batch = takeUnsaved();

@@ -16,6 +16,9 @@ import java.util.function.Supplier;
 final class Compactor {
   private static final int CHECKPOINTS_PER_SAVE = 16;
 
+  /** A save costs four fsyncs, which hold up the log's. Until it, this many files are held twice. */
+  private static final int COPIES_PER_UNSAVED_CHECKPOINT = 32;
+
   /** What an empty delta counts as, so that a restart never has to replay very many. */
   private static final int EMPTY_DELTA_BYTES = 16;
 
@@ -30,6 +33,7 @@ final class Compactor {
   private final Supplier<List<Copy>> copies;
   private final LogAllowance logAllowance;
   private final AtomicBoolean isScheduled = new AtomicBoolean();
+  private final AtomicBoolean savesAll = new AtomicBoolean();
   private long reloggedBytes;
   private long pacedUpTo;
 
@@ -52,11 +56,20 @@ final class Compactor {
 
   /** Has the checkpoints written that are due, and all saved. Safe from any thread. */
   void wake() {
+    savesAll.set(true);
+    keepPace();
+  }
+
+  /** As {@link #wake}, but saves only once enough checkpoints have gathered. */
+  void keepPace() {
     if (isScheduled.compareAndSet(false, true)) {
       loop.execute(() -> {
         isScheduled.set(false);
         files.attempt(this::compact);
-        checkpointer.save();
+        if (savesAll.getAndSet(false)
+            || checkpointer.unsavedCount() > copies.get().size() / COPIES_PER_UNSAVED_CHECKPOINT) {
+          checkpointer.save();
+        }
       });
     }
   }

@@ -18,6 +18,9 @@ final class LogAllowance {
   /** While the disk has room, a copy is written no more often than this, however small it is. */
   private static final long BURST_NANOS = Duration.ofSeconds(20).toNanos();
 
+  /** A load that has just begun is taken to go on, or its first seconds would see many rounds. */
+  private static final int ONSETS_PER_BURST = 8;
+
   private static final int LAGS_PER_BURST = 7;
   private static final int FREE_BYTES_PER_BURST_BYTE = 4;
 
@@ -40,9 +43,10 @@ final class LogAllowance {
     long recent = recentBytes(loggedBytes);
     // The log outlasts its allowance by the seconds that the horizon and the compactor trail.
     long lag = 2 * least() + recent / LAGS_PER_BURST;
+    long expected = Math.max(recent, (ONSETS_PER_BURST - 1) * latestBytes(loggedBytes));
     long burst =
         Math.min(
-            recent, Math.min(limits.burstLogBytes(), freeDiskBytes / FREE_BYTES_PER_BURST_BYTE));
+            expected, Math.min(limits.burstLogBytes(), freeDiskBytes / FREE_BYTES_PER_BURST_BYTE));
     // A restart replays the log, and with more of it than memory would spill all over again.
     return Math.max(
         Math.max(least(), burst), Math.min(roomBeside(copies, lag), limits.memoryBytes()));
@@ -62,6 +66,12 @@ final class LogAllowance {
     }
     // An eighth is left for the files that are waiting to be deleted.
     return Math.max((long) (LEAST_SHARE_OF_LIVE * live), room - room / 8 - Math.min(lag, room / 3));
+  }
+
+  private long latestBytes(long loggedBytes) {
+    long since = samples.getLast().nanos() - BURST_NANOS / ONSETS_PER_BURST;
+    Sample first = samples.stream().filter(sample -> sample.nanos() - since >= 0).findFirst().orElseThrow();
+    return loggedBytes - first.loggedBytes();
   }
 
   private long recentBytes(long loggedBytes) {

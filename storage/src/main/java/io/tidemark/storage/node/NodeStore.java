@@ -57,6 +57,7 @@ final class NodeStore implements Store {
   /** The shards again, for the look-up that every point read makes. */
   private volatile @Nullable NodeShard[] byNumber = {};
 
+  private volatile long segmentBytes;
   private boolean closed;
 
   NodeStore(StoreOpener opener) {
@@ -110,7 +111,7 @@ final class NodeStore implements Store {
 
   @Override
   public CompletableFuture<Void> sync() {
-    compactor.wake();
+    compactor.keepPace();
     return files.sync();
   }
 
@@ -146,17 +147,27 @@ final class NodeStore implements Store {
         segments += archive.fileBytes();
       }
     }
-    long log = files.log.bytes();
-    long free = files.freeBytes();
+    segmentBytes = segments;
     return new Usage(
         budget.memory.reservedBytes(),
         live,
         pinned,
         segments,
-        log,
+        files.log.bytes(),
         files.log.end() - firstLogPosition + checkpointer.writtenBytes(),
-        budget.pressure(files.log.queuedBytes()),
-        (double) free / Math.max(1, free + segments + log));
+        pressure(),
+        freeDiskShare());
+  }
+
+  @Override
+  public double pressure() {
+    return budget.pressure(files.log.queuedBytes());
+  }
+
+  @Override
+  public double freeDiskShare() {
+    long free = files.freeBytes();
+    return (double) free / Math.max(1, free + segmentBytes + files.log.bytes());
   }
 
   @Override
@@ -271,6 +282,7 @@ final class NodeStore implements Store {
     files.attempt(() -> lostFiles.noteCommitted(retention.committed().epoch()));
     evictor.keepUp();
     evictor.reload();
+    segmentBytes = usage().segmentBytes();
     compactor.findBloat();
     compactor.wake();
   }

@@ -118,13 +118,12 @@ public final class StatusReports {
   }
 
   private ToCoordinator.Strain strain(@Nullable Store store) {
-    Usage usage = store == null ? null : store.usage();
     Utilisation.Sample busy = utilisation.sample();
     return new ToCoordinator.Strain(
         busy.lanes(),
         busy.disk(),
-        usage == null ? 0 : usage.pressure(),
-        usage == null ? 1 : usage.freeDiskShare());
+        store == null ? 0 : store.pressure(),
+        store == null ? 1 : store.freeDiskShare());
   }
 
   private void reportStorage(Loop aside, Supplier<@Nullable Store> store) {
