@@ -1,5 +1,8 @@
 package io.tidemark.connectors;
 
+import java.util.WeakHashMap;
+import java.util.Collections;
+import java.util.Set;
 import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.connectors.marketplace.MarketplaceSource;
 import io.tidemark.plan.Relation;
@@ -14,8 +17,12 @@ import java.util.BitSet;
 import java.util.List;
 
 /** The connectors that come with the engine. Safe from any thread. */
-public final class StandardConnectors implements Connectors {
+public final class StandardConnectors implements Connectors, AutoCloseable {
   private final SourceType.Surroundings surroundings;
+
+  /** The readers and monitors that were handed out and are still in use. */
+  private final Set<AutoCloseable> handedOut =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
   public StandardConnectors(Platform platform) {
     this(
@@ -36,7 +43,7 @@ public final class StandardConnectors implements Connectors {
 
   @Override
   public SourceMonitor monitor(Relation.Source source) {
-    return typeOf(source).monitor(surroundings);
+    return noted(typeOf(source).monitor(surroundings));
   }
 
   @Override
@@ -46,7 +53,24 @@ public final class StandardConnectors implements Connectors {
 
   @Override
   public SourceReader reader(Relation.Source source, WantedColumns wanted) {
-    return typeOf(source).reader(surroundings, wanted);
+    return noted(typeOf(source).reader(surroundings, wanted));
+  }
+
+  /** Closes the readers and monitors of a node that has stopped, whose threads would go on. */
+  @Override
+  public void close() {
+    for (Object each : handedOut.toArray()) {
+      if (each instanceof SourceReader reader) {
+        reader.close();
+      } else if (each instanceof SourceMonitor monitor) {
+        monitor.close();
+      }
+    }
+  }
+
+  private <T extends AutoCloseable> T noted(T opened) {
+    handedOut.add(opened);
+    return opened;
   }
 
   private static SourceType typeOf(Relation.Source source) {

@@ -1,5 +1,9 @@
 package io.tidemark.connectors;
 
+import io.tidemark.connectors.kafka.LoopbackBroker;
+import java.util.Set;
+import java.io.IOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -65,6 +69,42 @@ class StandardConnectorsTest {
       reader.limit(1, 120);
       reader.poll(1000, SourceReader.UNLIMITED, again);
       assertThat(again.rows).isEqualTo(first.rows.subList(100, 120));
+    }
+  }
+
+  @Test
+  void aSourceReadsTheLoopbackBrokerUntilTheConnectorsAreClosed() throws IOException {
+    byte[] event = "{\"kind\": \"made up\", \"order_id\": 7}".getBytes(UTF_8);
+    try (RealSurroundings surroundings = new RealSurroundings();
+        LoopbackBroker broker = new LoopbackBroker(surroundings.clock(), _ -> event)) {
+      Relation.Source source = Sources.source(COLUMNS, KAFKA + " brokers=" + broker.address());
+      Set<Thread> before = Thread.getAllStackTraces().keySet();
+      StandardConnectors connectors = new StandardConnectors(surroundings);
+      SourceMonitor monitor = connectors.monitor(source);
+      TestTopic.await(() -> monitor.latest() instanceof Found);
+      Found empty = (Found) monitor.latest();
+      assertThat(empty.ends()).containsOnly(0);
+
+      SourceReader reader = connectors.reader(source, Sources.allColumns(source));
+      Received received = new Received(source.types());
+      reader.seek(empty.identity(), 1, 0);
+      broker.flow(60_000);
+      TestTopic.await(() -> {
+        reader.poll(1000, SourceReader.UNLIMITED, received);
+        return received.rows.size() > 2000;
+      });
+      assertThat(Set.copyOf(received.rows)).singleElement().asString().contains("made up", "7");
+      assertThat(reader.position(1)).isEqualTo(received.rows.size());
+
+      List<Thread> links =
+          Thread.getAllStackTraces().keySet().stream()
+              .filter(thread -> thread.getName().startsWith("kafka-") && !before.contains(thread))
+              .toList();
+      assertThat(links).isNotEmpty();
+      connectors.close();
+      TestTopic.await(() -> links.stream().noneMatch(Thread::isAlive));
+      reader.close();
+      monitor.close();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import java.time.Duration;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
@@ -42,8 +43,9 @@ public sealed interface ToWorker {
    * @param assignment who works in the next epoch, or null if that stays as it is. If it has a new
    *     member, the plan has its catalog.
    * @param resting whether the next epoch may stay open for seconds, unless a worker reports input
+   * @param length how long it stays open otherwise, unless somebody waits for it
    */
-  record Barrier(long timeMicros, EpochPlan next, @Nullable Assignment assignment, boolean resting)
+  record Barrier(long timeMicros, EpochPlan next, @Nullable Assignment assignment, boolean resting, Duration length)
       implements ToWorker {}
 
   /**

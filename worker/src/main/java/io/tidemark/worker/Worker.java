@@ -90,6 +90,7 @@ public final class Worker {
    * How a worker runs.
    *
    * @param address where other nodes reach it
+   * @param warmedUp whether the process has run a dataflow before, so that its code is compiled
    */
   public record Settings(
       Supplier<Roster> roster,
@@ -97,12 +98,14 @@ public final class Worker {
       String machine,
       String zone,
       int lanes,
-      long storeBytes) {}
+      long storeBytes,
+      boolean warmedUp) {}
 
   private Worker(Platform platform, Settings settings, Connectors connectors) {
     this.platform = platform;
     this.network = platform.network();
     this.connectors = connectors;
+    warm = settings.warmedUp();
     control = platform.newLoop("worker");
     ticker = new Ticker(control, platform.clock(), this::tick);
     copyLoop = platform.newBulkLoop("copy");
@@ -399,6 +402,7 @@ public final class Worker {
     durable =
         Copies.holdings(
             opened.shards().stream().boxed().toList(),
+            shard -> shard,
             shard -> requireNonNull(opened.shard(shard)).head());
     reports.changed();
   }

@@ -48,9 +48,9 @@ final class Fetcher {
 
   /**
    * A broker answers as soon as it has one record. While they keep coming, fetches are this far
-   * apart, so that each carries many.
+   * apart, so that each carries many. One more goes out just before each barrier.
    */
-  private static final long PACE_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long PACE_NANOS = Duration.ofMillis(45).toNanos();
 
   // A fetch waits in the broker for as long as the topic has been quiet, within these bounds.
   private static final int LEAST_WAIT_MILLIS = 20;

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.plan.NeededDeletes;
@@ -22,6 +23,7 @@ final class KafkaReader implements SourceReader {
   private final Partitions partitions;
   private final Fetcher fetcher;
   private final LinkThread thread;
+  private final AtomicBoolean closed = new AtomicBoolean();
   private final ReadBudget budget;
   private final Supplier<RecordDecoder> decoders;
 
@@ -161,8 +163,10 @@ final class KafkaReader implements SourceReader {
 
   @Override
   public void close() {
-    partitions.clear();
-    thread.stop();
-    budget.countReaders(-1);
+    if (!closed.getAndSet(true)) {
+      partitions.clear();
+      thread.stop();
+      budget.countReaders(-1);
+    }
   }
 }

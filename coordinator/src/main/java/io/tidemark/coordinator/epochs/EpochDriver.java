@@ -312,7 +312,7 @@ public final class EpochDriver {
       return false;
     }
     long restNanos = isResting() ? cadence.restNanos(open.openedNanos) : 0;
-    if (ageNanos >= Math.max(restNanos, cadence.lengthNanos(tempo(), pacing))) {
+    if (ageNanos >= Math.max(restNanos, open.opener.length().toNanos())) {
       return inFlight < MAX_IN_FLIGHT;
     }
     return inFlight == 0 && ageNanos >= HURRIED_NANOS && isAwaited(open);
@@ -365,7 +365,7 @@ public final class EpochDriver {
     }
     ToWorker.Barrier barrier =
         new ToWorker.Barrier(
-            timeMicros, plan, reassigns ? assignment : null, cadence.isQuiet() && !lastClosed);
+            timeMicros, plan, reassigns ? assignment : null, cadence.isQuiet() && !lastClosed, Duration.ofNanos(cadence.lengthNanos(tempo(), pacing)));
     epochs.add(new Epoch(planned, barrier, assignment, List.copyOf(addressees), clock.nanos()));
     broadcast.send(addressees, barrier);
     inviteToRehearse(planned);

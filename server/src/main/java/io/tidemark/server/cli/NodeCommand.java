@@ -213,10 +213,8 @@ final class NodeCommand implements Callable<Integer> {
       Node.format(config);
     }
     WarmUp.cleanUp(config);
-    if (Objects.requireNonNullElse(warmUp, createCluster)) {
-      WarmUp.run(config);
-    }
-    return Node.start(config, Optional.ofNullable(http).map(HostAndPort::resolve));
+    boolean warmedUp = Objects.requireNonNullElse(warmUp, createCluster) && WarmUp.run(config);
+    return Node.start(config, Optional.ofNullable(http).map(HostAndPort::resolve), warmedUp);
   }
 
   private NodeConfig config() {

@@ -30,17 +30,20 @@ public final class Node implements AutoCloseable {
   private static final long MAX_DISK_RESERVE_BYTES = 128 << 20;
 
   private final SystemPlatform platform;
+  private final StandardConnectors connectors;
   private final Attendance attendance;
   private final Optional<Gateway> gateway;
   private final Optional<HttpPort> http;
 
   private Node(
       SystemPlatform platform,
+      StandardConnectors connectors,
       Attendance attendance,
       Optional<Gateway> gateway,
       Optional<HttpPort> http) {
     this.http = http;
     this.platform = platform;
+    this.connectors = connectors;
     this.attendance = attendance;
     this.gateway = gateway;
   }
@@ -72,14 +75,15 @@ public final class Node implements AutoCloseable {
   }
 
   /** Starts the node. It serves queries once it has caught up with the cluster. */
-  public static Node start(NodeConfig config, Optional<InetSocketAddress> httpAddress) {
+  public static Node start(NodeConfig config, Optional<InetSocketAddress> httpAddress, boolean warmedUp) {
     SystemPlatform platform = platform(config);
     try {
       platform.keepDiskReserve(
           Math.min(config.memoryBytes() / MEMORY_PER_RESERVED_BYTE, MAX_DISK_RESERVE_BYTES));
       Attendance attendance = new Attendance(platform, config);
+      StandardConnectors connectors = new StandardConnectors(platform);
       Optional<Cluster> client =
-          Roles.start(config, platform, new StandardConnectors(platform), attendance);
+          Roles.start(config, platform, connectors, attendance, warmedUp);
       Optional<Gateway> gateway =
           client.map(cluster ->
               Gateway.start(
@@ -97,6 +101,7 @@ public final class Node implements AutoCloseable {
               .orElse(null);
       return new Node(
           platform,
+          connectors,
           attendance,
           gateway,
           httpAddress.map(address -> new HttpPort(address, platform, sql, config.credentials())));
@@ -131,6 +136,7 @@ public final class Node implements AutoCloseable {
     http.ifPresent(HttpPort::close);
     gateway.ifPresent(Gateway::close);
     platform.close();
+    connectors.close();
   }
 
   private static SystemPlatform platform(NodeConfig config) {

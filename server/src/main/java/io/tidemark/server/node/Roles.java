@@ -23,7 +23,7 @@ public final class Roles {
 
   /** Starts the roles, and returns the connection to the cluster if the node is a gateway. */
   public static Optional<Cluster> start(
-      NodeConfig config, Platform platform, Connectors connectors, Attendance attendance) {
+      NodeConfig config, Platform platform, Connectors connectors, Attendance attendance, boolean warmedUp) {
     attendance.start(() ->
         Coordinator.start(
             platform,
@@ -43,7 +43,8 @@ public final class Roles {
               config.machine(),
               config.zone(),
               config.lanes(),
-              storeBytes);
+              storeBytes,
+              warmedUp);
       Worker worker = Worker.start(platform, settings, connectors);
       localShards = new LocalShards(worker::snapshotInMemory, worker::directory);
     }

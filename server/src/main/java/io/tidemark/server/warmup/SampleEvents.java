@@ -2,71 +2,50 @@ package io.tidemark.server.warmup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.connectors.json.Events;
-import io.tidemark.connectors.json.JsonDecoder;
-import io.tidemark.types.Column;
-import io.tidemark.types.InvariantViolation;
-import io.tidemark.types.SqlType;
-import java.io.ByteArrayOutputStream;
-import java.util.BitSet;
+import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
-import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 
-/** Decodes made-up JSON, which the generator behind a scratch cluster does not produce. */
+/** Made-up JSON events, with a field of each common type. */
 final class SampleEvents {
-  private static final int COUNT = 4096;
-  private static final List<Column> COLUMNS =
-      List.of(
-          new Column("unused", SqlType.TEXT),
-          new Column("id", SqlType.BIGINT),
-          new Column("at", SqlType.TIMESTAMPTZ),
-          new Column("label", SqlType.TEXT),
-          new Column("step", SqlType.INTEGER),
-          new Column("amount", SqlType.numeric(12, 2)));
+  private static final List<String> LABELS = List.of("first", "other", "second", "third one");
+  private static final int KEY_BITS = 26;
 
-  private final JsonDecoder decoder;
-  private final Events events = new Events();
-  private final int[] bounds = new int[COUNT + 1];
+  private SampleEvents() {}
 
-  SampleEvents() {
-    BitSet wanted = new BitSet();
-    wanted.set(1, COLUMNS.size());
-    decoder = new JsonDecoder(COLUMNS, wanted);
-    SplittableRandom random = new SplittableRandom(0);
-    ByteArrayOutputStream json = new ByteArrayOutputStream();
-    for (int i = 1; i <= COUNT; i++) {
-      String event =
-          String.format(
-              Locale.ROOT,
-              "{\"unused\":\"%x\",\"id\":%d,\"at\":\"2030-01-0%dT1%d:00:%02d.%03dZ\",\"label\":\"%s\",\"step\":%d,\"amount\":%d.%02d}",
-              random.nextLong(),
-              random.nextLong(1L << random.nextInt(1, 40)),
-              1 + i / 2000,
-              i / 500,
-              random.nextInt(60),
-              random.nextInt(1000),
-              "abcdefghijkl".substring(random.nextInt(11)),
-              random.nextInt(-20, 200),
-              random.nextInt(3000),
-              random.nextInt(100));
-      json.writeBytes(event.getBytes(UTF_8));
-      bounds[i] = json.size();
-    }
-    events.in(json.toByteArray());
+  static byte[] at(long wallMillis) {
+    RandomGenerator random = ThreadLocalRandom.current();
+    return new StringBuilder(256)
+        .append("{\"unused\":\"")
+        .append(Long.toHexString(random.nextLong()))
+        .append("\",\"id\":")
+        .append(wallMillis)
+        .append(",\"ts\":\"")
+        .append(Instant.ofEpochMilli(wallMillis))
+        .append("\",\"k1\":")
+        .append(key(random))
+        .append(",\"k2\":")
+        .append(key(random))
+        .append(",\"k3\":")
+        .append(key(random))
+        .append(",\"label\":\"")
+        .append(LABELS.get(random.nextInt(LABELS.size())))
+        .append("\",\"step\":")
+        .append(random.nextInt(-3, 30))
+        .append(",\"amount\":")
+        .append(random.nextInt(1 << random.nextInt(13)))
+        .append('.')
+        .append(random.nextInt(10, 100))
+        .append(",\"code\":\"")
+        .append((char) random.nextInt('A', 'M'))
+        .append("X\"}")
+        .toString()
+        .getBytes(UTF_8);
   }
 
-  void decodeAll() {
-    for (int i = 0; i < COUNT; i++) {
-      events.add(bounds[i], bounds[i + 1]);
-      if (events.isFull()) {
-        decoder.addAll(
-            events,
-            (_, reason) -> {
-              throw new InvariantViolation("a made-up event was rejected: " + reason);
-            });
-      }
-    }
-    decoder.flush(_ -> {});
+  /** Returns a key. Small ones come all the time, and most large ones only once. */
+  static long key(RandomGenerator random) {
+    return random.nextLong(2L << random.nextInt(KEY_BITS));
   }
 }

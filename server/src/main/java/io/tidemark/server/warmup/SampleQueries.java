@@ -61,6 +61,6 @@ public final class SampleQueries {
   }
 
   private long key() {
-    return random.nextLong(1, ScratchCluster.KEYS);
+    return SampleEvents.key(random);
   }
 }

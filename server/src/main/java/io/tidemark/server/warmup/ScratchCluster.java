@@ -1,5 +1,7 @@
 package io.tidemark.server.warmup;
 
+import io.tidemark.runtime.system.SystemClock;
+import io.tidemark.connectors.kafka.LoopbackBroker;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.Resources;
@@ -22,7 +24,6 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -35,10 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A small cluster inside this process, on loopback, that is thrown away with its folder. */
 public final class ScratchCluster implements AutoCloseable {
-  /** The ids of each kind in the made-up events run from 1 to this. */
-  static final int KEYS = 200_000;
-
   private static final long NODE_BYTES = 1L << 30;
+  private static final int TOPICS = 2;
 
   /**
    * What the cluster is like.
@@ -51,11 +50,13 @@ public final class ScratchCluster implements AutoCloseable {
   private final Shape shape;
   private final List<Node> nodes = new ArrayList<>();
   private final List<Integer> sqlPorts = new ArrayList<>();
+  private final LoopbackBroker broker;
   private final long endNanos;
   private String password = "";
 
   /** Describes a cluster whose connections give up once its time is over. */
-  public ScratchCluster(Path folder, Shape shape, Duration time) {
+  public ScratchCluster(Path folder, Shape shape, Duration time) throws IOException {
+    broker = new LoopbackBroker(new SystemClock(), SampleEvents::at);
     endNanos = System.nanoTime() + time.toNanos();
     this.folder = folder;
     this.shape = shape;
@@ -65,17 +66,15 @@ public final class ScratchCluster implements AutoCloseable {
   public void start(int eventsPerSecond)
       throws IOException, GeneralSecurityException, SQLException {
     startNodes(shape.secure ? createCredentials() : null);
-    String generator =
-        "connector = 'marketplace', start = '%s', rate = '%d', items = '%d', buyers = '%<d', sellers = '%<d'"
-            .formatted(Instant.now(), eventsPerSecond, KEYS);
     String pipelines =
         Resources.toString(
             Resources.getResource(ScratchCluster.class, "pipelines.sql"), StandardCharsets.UTF_8);
     awaitFirstEpoch();
     try (Connection connection = connect(0);
         Statement statement = connection.createStatement()) {
-      statement.execute(pipelines.replace("$generator", generator));
+      statement.execute(pipelines.replace("$broker", broker.address()));
     }
+    broker.flow(eventsPerSecond / TOPICS);
   }
 
   /** Opens a connection. Successive numbers take turns among the gateways. */
@@ -97,6 +96,7 @@ public final class ScratchCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     nodes.forEach(Node::close);
+    broker.close();
     delete(folder);
   }
 
@@ -144,7 +144,7 @@ public final class ScratchCluster implements AutoCloseable {
       if (i < shape.servers) {
         Node.format(config);
       }
-      nodes.add(Node.start(config, Optional.empty()));
+      nodes.add(Node.start(config, Optional.empty(), /* warmedUp= */ false));
     }
   }
 

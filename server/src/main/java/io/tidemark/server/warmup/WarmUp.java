@@ -26,15 +26,14 @@ import org.slf4j.LoggerFactory;
 public final class WarmUp {
   private static final org.slf4j.Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final String FOLDER = "warm-up";
-  private static final Duration LONGEST = Duration.ofSeconds(18);
+  private static final Duration LONGEST = Duration.ofSeconds(22);
   private static final Duration ROUND = Duration.ofSeconds(1);
   private static final Duration CLIENT_PAUSE = Duration.ofMillis(5);
   private static final int QUIET_COMPILER_MILLIS = 200;
   private static final int EVENTS_PER_SECOND = 40_000;
-  private static final int CLIENTS = 9;
-  private static final int CONNECTIONS_PER_CLIENT = 24;
+  private static final int CLIENTS = 12;
+  private static final int CONNECTIONS_PER_CLIENT = 18;
   private static final int SHARDS = 48;
-  private static final int JSON_ROUNDS = 30;
 
   /** Smaller nodes are for trials and tests, which gain more from starting at once. */
   private static final long LEAST_MEMORY_BYTES = 2L << 30;
@@ -51,10 +50,10 @@ public final class WarmUp {
     ScratchCluster.delete(folderOf(node));
   }
 
-  /** Warms this process up for the node, if that is large enough. A failure is only logged. */
-  public static void run(NodeConfig node) {
+  /** Warms this process up for the node, if that is large enough, and returns whether it did. A failure is only logged. */
+  public static boolean run(NodeConfig node) {
     if (node.memoryBytes() < LEAST_MEMORY_BYTES || node.lanes() < 2) {
-      return;
+      return false;
     }
     LOG.info("Warming up for at most {} s", LONGEST.toSeconds());
     // What the scratch nodes log would pass for this node's.
@@ -89,6 +88,7 @@ public final class WarmUp {
     Metrics.reset();
     // The scratch stores' memory goes back to the system when they are collected.
     System.gc();
+    return failure == null;
   }
 
   private static Path folderOf(NodeConfig node) {
@@ -98,24 +98,23 @@ public final class WarmUp {
   private void exercise()
       throws IOException, GeneralSecurityException, SQLException, InterruptedException {
     cluster.start(EVENTS_PER_SECOND);
-    SampleEvents events = new SampleEvents();
     try (ExecutorService clients = Executors.newFixedThreadPool(CLIENTS);
         Connection connection = cluster.connect(0)) {
       try {
-        for (int i = 0; i < CLIENTS; i++) {
-          int number = i;
-          clients.execute(() -> query(number));
-        }
+        // Queries go ahead of lanes, which would never get through their cold first epochs.
+        Duration secondHalf = cluster.timeLeft().dividedBy(2);
+        int started = 0;
         for (long compiled = 0; !isOver; ) {
-          for (int i = 0; i < JSON_ROUNDS; i++) {
-            events.decodeAll();
+          while (started < (cluster.timeLeft().compareTo(secondHalf) > 0 ? 1 : CLIENTS)) {
+            int number = started++;
+            clients.execute(() -> query(number));
           }
           new SampleQueries(connection).runLarge();
           Thread.sleep(ROUND);
           long before = compiled;
           compiled = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
           isOver =
-              compiled - before < QUIET_COMPILER_MILLIS || cluster.timeLeft().compareTo(ROUND) < 0;
+              (started == CLIENTS && compiled - before < QUIET_COMPILER_MILLIS) || cluster.timeLeft().compareTo(ROUND) < 0;
         }
       } finally {
         isOver = true;
@@ -130,7 +129,7 @@ public final class WarmUp {
       try {
         open.addLast(cluster.connect(number));
         SampleQueries queries = new SampleQueries(open.getLast());
-        for (int i = 0; i < (open.size() > CONNECTIONS_PER_CLIENT ? 10 : 1) && !isOver; i++) {
+        for (int i = 0; i < (open.size() > CONNECTIONS_PER_CLIENT ? 10 : 2) && !isOver; i++) {
           queries.runSmall();
           Thread.sleep(CLIENT_PAUSE);
         }

@@ -22,7 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,7 @@ public final class Copies implements EpochPipeline.Replicas {
         track(shard, context.store().create(shard));
       }
     }
+    copies.values().forEach(copy -> copy.inSync = next.shards().get(copy.shard).inSync().contains(context.self()));
   }
 
   public void committed(Stamp stamp, boolean behind) {
@@ -143,7 +145,7 @@ public final class Copies implements EpochPipeline.Replicas {
     List<Copy> touched = new ArrayList<>();
     for (Delta delta : deltas) {
       Copy copy = copies.get(delta.shard());
-      if (copy != null && (unsyncedBytes < room || isInSync(copy))) {
+      if (copy != null && (unsyncedBytes < room || copy.inSync)) {
         copy.early.put(delta.stamp().epoch(), delta);
         touched.add(copy);
       }
@@ -171,17 +173,17 @@ public final class Copies implements EpochPipeline.Replicas {
   }
 
   public List<ToCoordinator.Holding> durable() {
-    return holdings(copies.keySet(), shard -> copy(shard).durable);
+    return holdings(copies.values(), copy -> copy.shard, copy -> copy.durable);
   }
 
   /** Groups shards by their heads, leaving out those without one. */
-  public static List<ToCoordinator.Holding> holdings(
-      Collection<Integer> shards, IntFunction<@Nullable Stamp> heads) {
+  public static <T> List<ToCoordinator.Holding> holdings(
+      Collection<T> copies, ToIntFunction<T> shardOf, Function<T, @Nullable Stamp> headOf) {
     Map<Stamp, BitSet> byHead = new LinkedHashMap<>();
-    for (int shard : shards) {
-      Stamp head = heads.apply(shard);
+    for (T copy : copies) {
+      Stamp head = headOf.apply(copy);
       if (head != null) {
-        byHead.computeIfAbsent(head, _ -> new BitSet()).set(shard);
+        byHead.computeIfAbsent(head, _ -> new BitSet()).set(shardOf.applyAsInt(copy));
       }
     }
     return byHead.entrySet().stream()
@@ -192,7 +194,7 @@ public final class Copies implements EpochPipeline.Replicas {
   /** Returns the other nodes whose deltas for the next commit have not arrived. */
   public List<NodeId> awaitedLeaders() {
     return copies.values().stream()
-        .filter(copy -> copy.queued.epoch() <= committed.epoch() && isInSync(copy))
+        .filter(copy -> copy.queued.epoch() <= committed.epoch() && copy.inSync)
         .map(copy -> placement.shards().get(copy.shard).leader())
         .filter(node -> !node.equals(context.self()))
         .distinct()
@@ -204,7 +206,7 @@ public final class Copies implements EpochPipeline.Replicas {
     long next = committed.epoch() + 1;
     String step = null;
     for (Copy copy : copies.values()) {
-      if (copy.queued.epoch() >= next && isInSync(copy)) {
+      if (copy.queued.epoch() >= next && copy.inSync) {
         if (copy.applied.epoch() < next) {
           return "applying deltas";
         }
@@ -227,10 +229,6 @@ public final class Copies implements EpochPipeline.Replicas {
   private boolean isHolder(int shard) {
     ShardPlacement holders = placement.shards().get(shard);
     return holders.homes().contains(context.self()) || holders.inSync().contains(context.self());
-  }
-
-  private boolean isInSync(Copy copy) {
-    return placement.shards().get(copy.shard).inSync().contains(context.self());
   }
 
   /** Removes a copy that belongs elsewhere, but only once it is outdated and replaced in full. */
@@ -290,7 +288,7 @@ public final class Copies implements EpochPipeline.Replicas {
     long whole =
         copies.values().stream()
             .filter(copy ->
-                isInSync(copy)
+                copy.inSync
                     || (!copy.transferring
                         && copy.queued.epoch() >= committed.epoch()
                         && isHolder(copy.shard)))
@@ -359,7 +357,7 @@ public final class Copies implements EpochPipeline.Replicas {
 
   private TransferPace.Need need(Copy copy) {
     ShardPlacement shard = placement.shards().get(copy.shard);
-    if (isInSync(copy) || shard.inSync().size() < placement.minCopies()) {
+    if (copy.inSync || shard.inSync().size() < placement.minCopies()) {
       return TransferPace.Need.URGENT;
     }
     return shard.inSync().size() < shard.homes().size()

@@ -21,6 +21,9 @@ final class Copy {
   /** What the disk is known to hold. Null if nothing is, as during a transfer. */
   @Nullable Stamp durable;
 
+  /** Whether the placement counts on it for commits. */
+  boolean inSync;
+
   boolean transferring;
 
   /** How many transfers have begun. */

@@ -248,7 +248,7 @@ public final class EpochPipeline {
     epoch.resting = barrier.resting();
     epochs.add(epoch);
     open = epoch;
-    pumps.forEach(pump -> pump.turn(epoch));
+    pumps.forEach(pump -> pump.turn(epoch, barrier.length()));
     Objects.requireNonNullElse(earlyRows.remove(opened), List.<Consumer<Exchange>>of())
         .forEach(delivery -> delivery.accept(epoch.exchange));
   }

@@ -72,11 +72,11 @@ final class SourcePump {
     this.listener = listener;
   }
 
-  /** Ends the open epoch, if there is one, and goes on with the next. */
-  void turn(Epoch next) {
+  /** Ends the open epoch, if there is one, and goes on with the next, which is to last this long. */
+  void turn(Epoch next, Duration length) {
     // Events that wait in a broker for their fetch to fill would miss the barrier, by an epoch.
     long lastCallNanos =
-        context.clock().nanos() + next.duties.tempo().epoch().minus(LAST_FETCH).toNanos();
+        context.clock().nanos() + length.minus(LAST_FETCH).toNanos();
     runOnLane(() -> {
       Epoch closing = open;
       lane.intake()
@@ -129,7 +129,7 @@ final class SourcePump {
   private long roomInMemory() {
     Store store = context.store();
     long whole = store.memoryBudgetBytes() / STORE_BYTES_PER_EPOCH_BYTE / context.lanes().size();
-    return (long) (whole * Math.max(0, 1 - store.usage().pressure()));
+    return (long) (whole * Math.max(0, 1 - store.pressure()));
   }
 
   /** Where members outnumber partitions, a reader also fills the room of those that read none. */
