@@ -27,6 +27,9 @@ final class SourcePump {
   /** How long it takes to get and read the answer to an epoch's last fetch. */
   private static final Duration LAST_FETCH = Duration.ofMillis(10);
 
+  /** How long a barrier may wait for events that were fetched before it. */
+  private static final long LAST_READS_NANOS = Duration.ofMillis(15).toNanos();
+
   /** How often one lane looks at readers that cannot wake it, while the cluster rests. */
   private static final Duration RESTING_POLL = Duration.ofMillis(60);
 
@@ -79,6 +82,7 @@ final class SourcePump {
         context.clock().nanos() + length.minus(LAST_FETCH).toNanos();
     runOnLane(() -> {
       Epoch closing = open;
+      readWhatHasArrived();
       lane.intake()
           .turnTo(
               next.stamp(),
@@ -111,6 +115,20 @@ final class SourcePump {
       finish(requireNonNull(open));
       open = null;
     });
+  }
+
+  /**
+   * A lane that was busy with the epoch before has left this one's last fetches unread. Reading
+   * them delays the commit by a few milliseconds, and leaving them would delay them by an epoch.
+   */
+  private void readWhatHasArrived() {
+    long startNanos = context.clock().nanos();
+    int before;
+    do {
+      before = events;
+      poll();
+    } while (events - before >= BUSY_EVENTS
+        && context.clock().nanos() - startNanos < LAST_READS_NANOS);
   }
 
   private void finish(Epoch closing) {
@@ -151,6 +169,10 @@ final class SourcePump {
 
   private void step() {
     awake.set(false);
+    poll();
+  }
+
+  private void poll() {
     Epoch epoch = open;
     Intake intake = epoch == null ? null : lane.intake().enter(epoch.stamp());
     if (epoch == null || intake == null) {
