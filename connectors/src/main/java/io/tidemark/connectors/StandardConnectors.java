@@ -1,8 +1,5 @@
 package io.tidemark.connectors;
 
-import java.util.WeakHashMap;
-import java.util.Collections;
-import java.util.Set;
 import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.connectors.marketplace.MarketplaceSource;
 import io.tidemark.plan.Relation;
@@ -14,7 +11,10 @@ import io.tidemark.runtime.Platform;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
 
 /** The connectors that come with the engine. Safe from any thread. */
 public final class StandardConnectors implements Connectors, AutoCloseable {

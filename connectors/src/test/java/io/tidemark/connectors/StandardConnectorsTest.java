@@ -1,19 +1,19 @@
 package io.tidemark.connectors;
 
-import io.tidemark.connectors.kafka.LoopbackBroker;
-import java.util.Set;
-import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.connectors.SourceMonitor.Found;
+import io.tidemark.connectors.kafka.LoopbackBroker;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class StandardConnectorsTest {

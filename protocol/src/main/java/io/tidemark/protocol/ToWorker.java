@@ -1,11 +1,11 @@
 package io.tidemark.protocol;
 
-import java.time.Duration;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
+import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -45,7 +45,12 @@ public sealed interface ToWorker {
    * @param resting whether the next epoch may stay open for seconds, unless a worker reports input
    * @param length how long it stays open otherwise, unless somebody waits for it
    */
-  record Barrier(long timeMicros, EpochPlan next, @Nullable Assignment assignment, boolean resting, Duration length)
+  record Barrier(
+      long timeMicros,
+      EpochPlan next,
+      @Nullable Assignment assignment,
+      boolean resting,
+      Duration length)
       implements ToWorker {}
 
   /**

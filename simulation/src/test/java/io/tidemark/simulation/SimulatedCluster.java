@@ -128,7 +128,12 @@ final class SimulatedCluster {
   private void start(NodeConfig config, Platform platform, Map<String, EventLog> logs) {
     Attendance attendance = new Attendance(platform, config);
     attendances.put(config.name(), attendance);
-    Roles.start(config, platform, new LogConnectors(logs, platform.clock()), attendance, /* warmedUp= */ false)
+    Roles.start(
+            config,
+            platform,
+            new LogConnectors(logs, platform.clock()),
+            attendance,
+            /* warmedUp= */ false)
         .ifPresent(gateway ->
             sessions.put(config.name(), new Session(gateway, platform.newLoop("session"))));
     var _ =

@@ -1,6 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.plan.NeededDeletes;
@@ -8,6 +7,7 @@ import io.tidemark.runtime.Clock;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**

@@ -365,7 +365,11 @@ public final class EpochDriver {
     }
     ToWorker.Barrier barrier =
         new ToWorker.Barrier(
-            timeMicros, plan, reassigns ? assignment : null, cadence.isQuiet() && !lastClosed, Duration.ofNanos(cadence.lengthNanos(tempo(), pacing)));
+            timeMicros,
+            plan,
+            reassigns ? assignment : null,
+            cadence.isQuiet() && !lastClosed,
+            Duration.ofNanos(cadence.lengthNanos(tempo(), pacing)));
     epochs.add(new Epoch(planned, barrier, assignment, List.copyOf(addressees), clock.nanos()));
     broadcast.send(addressees, barrier);
     inviteToRehearse(planned);

@@ -75,15 +75,15 @@ public final class Node implements AutoCloseable {
   }
 
   /** Starts the node. It serves queries once it has caught up with the cluster. */
-  public static Node start(NodeConfig config, Optional<InetSocketAddress> httpAddress, boolean warmedUp) {
+  public static Node start(
+      NodeConfig config, Optional<InetSocketAddress> httpAddress, boolean warmedUp) {
     SystemPlatform platform = platform(config);
     try {
       platform.keepDiskReserve(
           Math.min(config.memoryBytes() / MEMORY_PER_RESERVED_BYTE, MAX_DISK_RESERVE_BYTES));
       Attendance attendance = new Attendance(platform, config);
       StandardConnectors connectors = new StandardConnectors(platform);
-      Optional<Cluster> client =
-          Roles.start(config, platform, connectors, attendance, warmedUp);
+      Optional<Cluster> client = Roles.start(config, platform, connectors, attendance, warmedUp);
       Optional<Gateway> gateway =
           client.map(cluster ->
               Gateway.start(

@@ -23,7 +23,11 @@ public final class Roles {
 
   /** Starts the roles, and returns the connection to the cluster if the node is a gateway. */
   public static Optional<Cluster> start(
-      NodeConfig config, Platform platform, Connectors connectors, Attendance attendance, boolean warmedUp) {
+      NodeConfig config,
+      Platform platform,
+      Connectors connectors,
+      Attendance attendance,
+      boolean warmedUp) {
     attendance.start(() ->
         Coordinator.start(
             platform,

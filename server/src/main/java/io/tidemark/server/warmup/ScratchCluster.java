@@ -1,11 +1,11 @@
 package io.tidemark.server.warmup;
 
-import io.tidemark.runtime.system.SystemClock;
-import io.tidemark.connectors.kafka.LoopbackBroker;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.Resources;
+import io.tidemark.connectors.kafka.LoopbackBroker;
 import io.tidemark.protocol.Role;
+import io.tidemark.runtime.system.SystemClock;
 import io.tidemark.server.credentials.Credentials;
 import io.tidemark.server.node.Node;
 import io.tidemark.server.node.NodeConfig;

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class WarmUp {
   private static final org.slf4j.Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final String FOLDER = "warm-up";
-  private static final Duration LONGEST = Duration.ofSeconds(22);
+  private static final Duration LONGEST = Duration.ofSeconds(20);
   private static final Duration ROUND = Duration.ofSeconds(1);
   private static final Duration CLIENT_PAUSE = Duration.ofMillis(5);
   private static final int QUIET_COMPILER_MILLIS = 200;
@@ -50,7 +50,10 @@ public final class WarmUp {
     ScratchCluster.delete(folderOf(node));
   }
 
-  /** Warms this process up for the node, if that is large enough, and returns whether it did. A failure is only logged. */
+  /**
+   * Warms this process up for the node, if that is large enough, and returns whether it did. A
+   * failure is only logged.
+   */
   public static boolean run(NodeConfig node) {
     if (node.memoryBytes() < LEAST_MEMORY_BYTES || node.lanes() < 2) {
       return false;
@@ -114,7 +117,8 @@ public final class WarmUp {
           long before = compiled;
           compiled = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
           isOver =
-              (started == CLIENTS && compiled - before < QUIET_COMPILER_MILLIS) || cluster.timeLeft().compareTo(ROUND) < 0;
+              (started == CLIENTS && compiled - before < QUIET_COMPILER_MILLIS)
+                  || cluster.timeLeft().compareTo(ROUND) < 0;
         }
       } finally {
         isOver = true;

@@ -16,7 +16,9 @@ import java.util.function.Supplier;
 final class Compactor {
   private static final int CHECKPOINTS_PER_SAVE = 16;
 
-  /** A save costs four fsyncs, which hold up the log's. Until it, this many files are held twice. */
+  /**
+   * A save costs four fsyncs, which hold up the log's. Until it, this many files are held twice.
+   */
   private static final int COPIES_PER_UNSAVED_CHECKPOINT = 32;
 
   /** What an empty delta counts as, so that a restart never has to replay very many. */

@@ -70,7 +70,8 @@ final class LogAllowance {
 
   private long latestBytes(long loggedBytes) {
     long since = samples.getLast().nanos() - BURST_NANOS / ONSETS_PER_BURST;
-    Sample first = samples.stream().filter(sample -> sample.nanos() - since >= 0).findFirst().orElseThrow();
+    Sample first =
+        samples.stream().filter(sample -> sample.nanos() - since >= 0).findFirst().orElseThrow();
     return loggedBytes - first.loggedBytes();
   }
 

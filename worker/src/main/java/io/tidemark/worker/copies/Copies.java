@@ -89,7 +89,10 @@ public final class Copies implements EpochPipeline.Replicas {
         track(shard, context.store().create(shard));
       }
     }
-    copies.values().forEach(copy -> copy.inSync = next.shards().get(copy.shard).inSync().contains(context.self()));
+    copies
+        .values()
+        .forEach(
+            copy -> copy.inSync = next.shards().get(copy.shard).inSync().contains(context.self()));
   }
 
   public void committed(Stamp stamp, boolean behind) {

@@ -75,11 +75,12 @@ final class SourcePump {
     this.listener = listener;
   }
 
-  /** Ends the open epoch, if there is one, and goes on with the next, which is to last this long. */
+  /**
+   * Ends the open epoch, if there is one, and goes on with the next, which is to last this long.
+   */
   void turn(Epoch next, Duration length) {
     // Events that wait in a broker for their fetch to fill would miss the barrier, by an epoch.
-    long lastCallNanos =
-        context.clock().nanos() + length.minus(LAST_FETCH).toNanos();
+    long lastCallNanos = context.clock().nanos() + length.minus(LAST_FETCH).toNanos();
     runOnLane(() -> {
       Epoch closing = open;
       readWhatHasArrived();
