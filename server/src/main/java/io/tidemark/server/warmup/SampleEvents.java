@@ -16,32 +16,15 @@ final class SampleEvents {
 
   static byte[] at(long wallMillis) {
     RandomGenerator random = ThreadLocalRandom.current();
-    return new StringBuilder(256)
-        .append("{\"unused\":\"")
-        .append(Long.toHexString(random.nextLong()))
-        .append("\",\"id\":")
-        .append(wallMillis)
-        .append(",\"ts\":\"")
-        .append(Instant.ofEpochMilli(wallMillis))
-        .append("\",\"k1\":")
-        .append(key(random))
-        .append(",\"k2\":")
-        .append(key(random))
-        .append(",\"k3\":")
-        .append(key(random))
-        .append(",\"label\":\"")
-        .append(LABELS.get(random.nextInt(LABELS.size())))
-        .append("\",\"step\":")
-        .append(random.nextInt(-3, 30))
-        .append(",\"amount\":")
-        .append(random.nextInt(1 << random.nextInt(13)))
-        .append('.')
-        .append(random.nextInt(10, 100))
-        .append(",\"code\":\"")
-        .append((char) random.nextInt('A', 'M'))
-        .append("X\"}")
-        .toString()
-        .getBytes(UTF_8);
+    String event =
+        ("{\"unused\":\"" + Long.toHexString(random.nextLong()) + "\",\"id\":" + wallMillis)
+            + (",\"ts\":\"" + Instant.ofEpochMilli(wallMillis) + "\"")
+            + (",\"k1\":" + key(random) + ",\"k2\":" + key(random) + ",\"k3\":" + key(random))
+            + (",\"label\":\"" + LABELS.get(random.nextInt(LABELS.size())) + "\"")
+            + (",\"step\":" + random.nextInt(-3, 30))
+            + (",\"amount\":" + random.nextInt(1 << random.nextInt(13)) + "." + random.nextInt(10, 100))
+            + (",\"code\":\"" + (char) random.nextInt('A', 'M') + "X\"}");
+    return event.getBytes(UTF_8);
   }
 
   /** Returns a key. Small ones come all the time, and most large ones only once. */
