@@ -22,7 +22,10 @@ final class SampleEvents {
             + (",\"k1\":" + key(random) + ",\"k2\":" + key(random) + ",\"k3\":" + key(random))
             + (",\"label\":\"" + LABELS.get(random.nextInt(LABELS.size())) + "\"")
             + (",\"step\":" + random.nextInt(-3, 30))
-            + (",\"amount\":" + random.nextInt(1 << random.nextInt(13)) + "." + random.nextInt(10, 100))
+            + (",\"amount\":"
+                + random.nextInt(1 << random.nextInt(13))
+                + "."
+                + random.nextInt(10, 100))
             + (",\"code\":\"" + (char) random.nextInt('A', 'M') + "X\"}");
     return event.getBytes(UTF_8);
   }

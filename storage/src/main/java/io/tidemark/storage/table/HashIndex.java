@@ -20,13 +20,21 @@ final class HashIndex {
   /** Growing does not part keys whose hashes are equal, so crowding makes it go only this far. */
   private static final int MAX_SLOTS_PER_ENTRY = 64;
 
+  /** From this size on, growing takes long enough to delay an epoch if all shards do it at once. */
+  private static final int LARGE_CAPACITY = 1 << 14;
+
+  /** A large index grows up to an eighth of its entries early. */
+  private static final int EARLY_SHARE = 8;
+
   final int capacity;
   private final Memory memory;
   private final long address;
   private final long homes;
+  private final long mostEntries;
   private int size;
 
-  private HashIndex(Memory memory, long capacity) {
+  private HashIndex(Memory memory, long capacity, long mostEntries) {
+    this.mostEntries = mostEntries;
     this.memory = memory;
     this.capacity = Math.toIntExact(capacity);
     this.homes = homes(capacity);
@@ -35,7 +43,8 @@ final class HashIndex {
   }
 
   static HashIndex withRoomFor(Memory memory, long entries) {
-    return new HashIndex(memory, capacityFor(entries));
+    long capacity = capacityFor(entries);
+    return new HashIndex(memory, capacity, mostEntries(capacity));
   }
 
   static long entry(int hash, int reference) {
@@ -83,7 +92,7 @@ final class HashIndex {
   }
 
   boolean hasRoomFor(int more) {
-    return fits((long) size + more, capacity);
+    return (long) size + more <= mostEntries;
   }
 
   /** Inserts before the slot, or returns false if the index must grow first. */
@@ -118,7 +127,8 @@ final class HashIndex {
   /** Returns a larger copy. */
   HashIndex grown(int more) {
     for (long slots = Math.max(2L * capacity, capacityFor((long) size + more)); ; slots *= 2) {
-      HashIndex larger = new HashIndex(memory, slots);
+      long most = Math.max((long) size + more, mostEntries(slots) - earliness(slots));
+      HashIndex larger = new HashIndex(memory, slots, most);
       if (copyTo(larger)) {
         return larger;
       }
@@ -152,14 +162,26 @@ final class HashIndex {
 
   private static long capacityFor(long entries) {
     long capacity = MIN_CAPACITY;
-    while (!fits(entries, capacity)) {
+    while (entries > mostEntries(capacity)) {
       capacity *= 2;
     }
     return capacity;
   }
 
-  private static boolean fits(long entries, long capacity) {
-    return entries * 4 <= homes(capacity) * 3;
+  /** Shards fill at the same pace, so each takes a different number from one of its hashes. */
+  private long earliness(long slots) {
+    if (slots < LARGE_CAPACITY || size == 0) {
+      return 0;
+    }
+    int slot = 0;
+    while (get(slot) == EMPTY) {
+      slot++;
+    }
+    return hashOf(get(slot)) % (mostEntries(slots) / EARLY_SHARE);
+  }
+
+  private static long mostEntries(long capacity) {
+    return homes(capacity) * 3 / 4;
   }
 
   private static long homes(long capacity) {
