@@ -5,7 +5,7 @@ A longer epoch writes a key that changes often only once, and spreads its barrie
 shorter one shows events sooner. The main job should keep its freshness p99 within 200 ms, on as little CPU as it can.
 
 **Today:** 80 ms while the cluster keeps up, up to 200 ms while commits are slow, 200 ms when sources trail, and 400 ms in a deep backlog.
-[At rest](idle-epochs.md) it is up to 5 s. The 80 ms come from the table below by estimate, and **have not been measured at the full load**.
+[At rest](idle-epochs.md) it is up to 5 s. At the full load, [55 and 160 ms](main-job-cpu.md#at-the-full-load) both gave a worse p99 than the better of two runs at 80 ms, and neither took less CPU.
 
 ## How it was measured
 One run of the main job at full size on 8 cores, shortly before 8a5088d. A throwaway patch changed the length every 10

@@ -20,9 +20,10 @@ three or eleven CPUs of a virtual machine that was **heavily overloaded by other
 | The same, 1,000 views, in a window that held a storage report | 0.23 | 0.03 | 834 | 0.74 |
 | Also a slower tick on workers, 200 views, under ZGC, on a second machine whose host was overloaded, from 15 s after the last view | 0.14 | 0.02 | 1,069 | 1.51 |
 | The same changes on the first machine, 200 views, under G1, for 30 s from 50 s after the last view | 0.116 | 0.029 | 587 | 1.06 |
+| 200 views of one table, under ZGC, on two overloaded CPUs, for 40 s from 45 s after the last view | 0.126 | 0.024 | 967 | 0.92 |
 
-**The goal of 0.1 cores is missed** in these runs, though the last meets it without the compilers. So is that of 1 GB in the last two, whose extra writes were not traced. No run had a quiet machine.
-The coordinators' loop, the control network and workers' heartbeats took 0.05 to 0.06 cores in those two, and ZGC's director 0.01. The next step is one
+**The goal of 0.1 cores is missed** in these runs, though the one under G1 meets it without the compilers. So is that of 1 GB in two of the last three, whose extra writes were not traced. No run had a quiet machine.
+The coordinators' loop, the control network and workers' heartbeats took 0.05 to 0.06 cores in those three, and ZGC's director 0.01. The next step is one
 heartbeat for each pair of nodes, in place of four kinds.
 
 Half of d2c1bdf's cost was lanes: every task of every view was looked at in every shard, and every copy walked all its tables

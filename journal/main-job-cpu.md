@@ -4,7 +4,7 @@
 [short queries](short-path.md) it stood at about 0.84, and nobody had profiled the result.
 
 **Choice.** The profile is flat, and no design that we could find removes a tenth of it. So the costs that do not depend on the events went
-first: fetches, saves of the manifest, reports, and the compiler. **The aim is missed**; the figures are at the end.
+first: fetches, saves of the manifest, reports, and the compiler. **The aim is missed**; see [the full load](#at-the-full-load).
 
 ## How it was measured
 
@@ -49,7 +49,7 @@ in the lanes, and much in everything around them.
 | --- | --- | --- |
 | Fetches are 45 ms apart instead of 20, and the last aims at the epoch's real end. | 0.45 cores | 0.25 |
 | The manifest is saved for every ninth checkpoint or once a second. It was saved after each, with four fsyncs. | 0.45 cores for the compactor | 0.36 |
-| A load that has just begun gets the log that 20 s of it will need. Before, the log's room was what had been logged so far, so all copies were written again whenever that had grown by a factor of e. | 0.34 cores for the compactor in the first 12 s | see the end |
+| A load that has just begun gets the log that 20 s of it will need. Before, the log's room was what had been logged so far, so all copies were written again whenever that had grown by a factor of e. | 0.34 cores for the compactor in the first 12 s | not measured |
 | Reports and barriers no longer walk all copies for the store's pressure. | 0.21 cores for the control loops | 0.19 |
 
 These are one run on each side, in which the unchanged lanes also took 7% less.
@@ -69,6 +69,33 @@ Each pair is two nodes of one run. The compiler's time is that of its optimising
 | **Levels 6, sizes 600 and 150, fewer passes over loops, no profiled loop predicates** | 0.852 against 0.846 and 0.860 | 24 against 32 and 31 | Chosen. |
 
 "At least" marks runs in which compiler threads ended, and took their times with them. Profiled loop predicates had `TupleCodec.encode` compiled five times.
+
+## At the full load
+
+One run each on an idle machine (EPYC family 25): 2.5 million events and 50,000 queries a second on 8 cores, 20 s measured after 30 s of load.
+The build had the changes above and a warm-up of 22 s, but not the later ones to the gateway's beat, the lanes' niceness and the indexes' growth.
+All answers were right. Three runs of 0da04814 on such a machine had taken 2.90 to 3.05 CPU s, and were fresh after 19 to 54 s.
+
+| variant, in the order run | CPU s per million | freshness p50 and p99, ms | queries' p99, ms | ready after, s | fresh after, s |
+| --- | --- | --- | --- | --- | --- |
+| **As chosen**, the machine's first run | 2.94 | 206, 659 | 9.9 | 31.3 | 24 |
+| Scans and checkpoints at nice 15 | 2.70 | 162, 337 | 7.7 | 27.7 | 9 |
+| Epochs of 55 ms | 2.97 | 172, 622 | 13.9 | 27.5 | 16 |
+| Lanes at nice 1, scans at 12 | 2.67 | 154, 332 | 20.9 | 27.4 | 8 |
+| Epochs of 160 ms | 2.75 | 258, 515 | 9.9 | 27.1 | 7 |
+| **As chosen** | 2.53 | 150, 391 | 6.3 | 27.3 | 8 |
+
+The last run's 6.3 cores were: lanes 3.28, gateways and their network 1.59, checkpoints 0.31, scans 0.24, fetching 0.17, rows' network 0.16,
+control loops 0.19, the optimising compiler 0.10 and the log 0.09. The first release takes about 3.6 CPU s on such machines, so half of it would be 4.5 cores.
+Lanes and gateways alone are more than that. Epochs twice as long showed no saving, so 80 ms stay. The warm-up was then cut to 20 s, for the first run's sake.
+
+**The freshness p99 of 200 ms is missed.** In the last run the median epoch was sealed 35 ms after its barrier and on all disks 25 ms later, which is
+quick enough. The tail is a few seconds in which that takes 170 to 300 ms. Some are those of the audit, whose scans take two cores for a second, whatever their niceness.
+Others came near the 37th second in most runs. The likely cause is that all 768 copies double an index at once, so large indexes now grow at different
+sizes. That gain is **not measured**. The next thing to try is that all of a node's scan threads rest while its lanes work, unless the cluster is behind.
+
+A lane now also reads what has been fetched before it acts on a barrier, for at most 15 ms. In one pair of runs on the overloaded machine the p99 was
+349 ms with that and 421 without, and the median 169 and 154. That is thin evidence.
 
 ## Considered and not built
 

@@ -2,7 +2,8 @@
 
 **Problem.** Three nodes spend about 100 CPU seconds in the compiler, and until then their code is several times slower. A new cluster that
 met the full load on 8 cores fell 15 to 21 s behind. **Today** each node of a new cluster first runs a scratch cluster of three nodes in its
-own process, for at most 18 s. With less inlining, that cuts the backlog to about 5 s, and does not remove it.
+own process, for at most 20 s, on events from a stand-in for a Kafka broker. With 22 s of that, the cluster was fresh after 7 to 9 s in four of
+[six runs](main-job-cpu.md#at-the-full-load), and after 16 and 24 s in the others.
 
 ## Options
 
@@ -14,8 +15,11 @@ own process, for at most 18 s. With less inlining, that cuts the backlog to abou
 | **A scratch cluster, with pgjdbc clients** | Chosen. It is the product's own wiring, and `prepare` shares it. |
 | Warm up on every start | After a power cut nobody can wait 18 s. Only a new cluster has that time. |
 
-The scratch views are not those of any benchmark. They have one of each common operator, key and type. Events come from the built-in
-generator, and made-up JSON goes through the decoder beside them. Kafka's fetching and unpacking stay cold.
+The scratch views are not those of any benchmark. They have one of each common operator, key and type. Events first came from the built-in
+generator, which left Kafka's client, lz4 and the slicing of batches cold. Only seven of the gateway's methods were optimised by the end, too.
+
+With 24 clients from the start, the scratch lanes starved instead: five epochs in 13 s on two slow CPUs. Now one client runs in the first half, and twelve
+in the second. A warmed node also no longer starts from the smallest epochs. These changes were measured only together. The figures below are those of the first version.
 
 ## Figures
 
