@@ -145,11 +145,11 @@ events took five minutes, so payments were already expiring from `card_velocity`
 The goal is half of the release's CPU time for each event, and it is **missed**. Both commits ran at the same time, each on its own 4 engine cores of a very busy
 machine, and swapped cores between pairs. Each had 4 million events of the main job, 800,000 keys, nodes of 4 GiB and 15 s of warm-up. All tables were right.
 
-| CPU seconds for 4.93 million events | pair 1 | pair 2 |
-| --- | --- | --- |
-| release 0.1.0 | 106.1 | 89.8 |
-| the commit "Copy a table's kept rows with their slots fetched together" | 71.0 | 64.5 |
-| ratio | 0.67 | 0.72 |
+| CPU seconds for 4.93 million events | pair 1 | pair 2 | pair 3 |
+| --- | --- | --- | --- |
+| release 0.1.0 | 106.1 | 89.8 | 107.2 |
+| the commit "Copy a table's kept rows with their slots fetched together" | 71.0 | 64.5 | 61.4 |
+| ratio | 0.67 | 0.72 | 0.57 |
 
 A profile from before the cheaper ordered keys is flat: the leader's operators and puts take 31%, replicas 17%, the collector 13% in heaps of 1 GiB, the compiler 9% and reading Kafka 8%.
 The catalog is stored four times: as the source, in each of two joins, and as the ranking's losers. Sharing the joins' copy is the next saving, and was not built.
