@@ -37,3 +37,17 @@ steps are, and what they have really sent ends the epoch's turn. A view's bytes 
 
 Writers of a table whose views have a lasting backlog wait up to 5 s and then go ahead. Refusing them was weighed, but the write may be what ends the
 backlog, and the backlog lies in the store and not on the heap.
+
+## What was measured
+
+`LargeWritesTest`, on three nodes that shared four otherwise idle CPUs of a busy machine. Each figure is one run. The wait is the longest that a write to
+another table took to show in its view, and the goal is 2 s.
+
+| write | nodes | the test took | wait |
+| --- | --- | --- | --- |
+| `TRUNCATE`, and a `COPY` of 5 million rows | 1 GiB | 31 s | **2.6 s** |
+| A `COPY` of 600,000 rows into five indexes | 1 GiB | 18 s | 1.5 s |
+| 8,000 rows of which a view makes 64 MB | 1 GiB | 13 s | 0.8 s |
+| `TRUNCATE`, and a `COPY` of a million rows | 8 GiB | 6 s | under 2 s |
+
+The runs at 1 GiB had an agent that forced full collections to measure the heap. The miss was not profiled.
