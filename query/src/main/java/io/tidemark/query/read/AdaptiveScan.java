@@ -87,18 +87,20 @@ public final class AdaptiveScan implements RowSource {
     QueryContext context = execution.context();
     StoredLayout layout = plan.layout;
     Sweep wanted = new Sweep(layout.table(), plan.span.skipped(), span.range());
+    // The rows are shared once decoded, and versions of a relation read one table differently.
+    Object key = List.of(wanted, layout.relation().id(), layout.relation().columns().size());
     long since =
         context.shards().unchangedSince(layout.table(), layout.isSingleton(), context.epoch());
-    if (cache.get(wanted, since) instanceof CompletableFuture<?> known
+    if (cache.get(key, since) instanceof CompletableFuture<?> known
         && !known.isCompletedExceptionally()) {
       return known;
     }
     CompletableFuture<SweptRows> started =
         wanted.start(context.shards(), Shards.of(layout, context.shards()));
     if (!started.isDone()) {
-      cache.put(wanted, since, started, 0);
+      cache.put(key, since, started, 0);
     }
-    var _ = started.thenAccept(rows -> cache.put(wanted, since, started, rows.sizeBytes()));
+    var _ = started.thenAccept(rows -> cache.put(key, since, started, rows.sizeBytes()));
     return started;
   }
 
