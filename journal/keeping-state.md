@@ -33,6 +33,7 @@ Where an aggregate lies depends on what is above it: it may be the view's table,
   arguments now give NULL instead, and so can never be shown again.
 - A `WHERE` on the right side of a left join makes it an inner join, whose sides the planner then swaps. The test of formulas found that.
 - A ranking may look up its losers in the aggregate below it. A new ranking over a kept aggregate would see groups there that it has yet to load, so it keeps its own.
+- Queries shared a small table's decoded rows by the table's id, so just after a switch the new version could be read with the old one's columns. Seed 100 of the simulation found it. The key now names the relation too.
 - A group that fails counts the failed row in its size if rows can be retracted. Skipping would then give a wrong `count(*)`, so such an aggregate is built again.
 
 Joins and long rankings cannot be loaded from: a hot key has no bound, and an outer join does not store rows with a NULL key. But their views store their rows. So as a last resort, the
