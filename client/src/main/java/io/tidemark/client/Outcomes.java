@@ -1,10 +1,20 @@
 package io.tidemark.client;
 
 import io.tidemark.protocol.Outcome;
+import io.tidemark.types.SqlState;
 import java.util.concurrent.CompletableFuture;
 
-/** Turns outcomes into futures' results. */
+/**
+ * The outcomes of requests that got no answer, and the turning of outcomes into futures' results.
+ */
 final class Outcomes {
+  static final Outcome.Failed UNKNOWN =
+      new Outcome.Failed(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "the cluster did not confirm the statement in time; it may or may not take effect");
+  static final Outcome.Failed NO_LEADER =
+      new Outcome.Failed(SqlState.CANNOT_CONNECT_NOW, "no leading coordinator answers");
+
   private Outcomes() {}
 
   static void complete(CompletableFuture<byte[]> future, Outcome outcome) {
