@@ -75,6 +75,8 @@ final class ClusterMetrics {
               SystemRelations.FAILURES,
               "skipped_rows",
               "name"),
+          new Sum(
+              "suspended", "1 for each view that is suspended.", RELATIONS, "suspended", "name"),
           new Sum("source_state", "1 for each source's state.", SOURCES, null, "name", "state"),
           new Sum("node_state", "1 for each node's state.", NODES, null, "name", "state"),
           new Sum("shards_led", "Shards that a node leads.", NODES, "shards_led", "name"),
@@ -175,7 +177,7 @@ final class ClusterMetrics {
   }
 
   /**
-   * A column's sum for each combination of labels.
+   * A column's sum for each combination of labels. Each value of a text column counts as 1.
    *
    * @param column null to count rows
    */
@@ -207,6 +209,7 @@ final class ClusterMetrics {
 
     private static double number(Vector values, int row) {
       return switch (values) {
+        case BytesVector _ -> 1;
         case DoubleVector shares -> shares.values[row];
         case ObjectVector spans when spans.values[row] instanceof Interval span ->
             Unit.millisToSeconds(span.micros() / 1000);

@@ -2,6 +2,7 @@ package io.tidemark.systemtests.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.testkit.Commands;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,6 +31,9 @@ class FailingViewsTest extends SmallClusterTest {
     small.assertFails("SELECT n FROM above", "55000", "\"pairs\" is suspended");
     assertThat(small.run("SELECT suspended FROM tidemark.relations WHERE name = 'above'"))
         .startsWith("it reads \"pairs\", which is suspended");
+    String metrics = "http://127.0.0.1:%d/metrics".formatted(small.cluster.sqlPort(0) + 2);
+    assertThat(Commands.run("curl", "-s", metrics).output())
+        .contains("tidemark_suspended{name=\"pairs\"} 1", "tidemark_suspended{name=\"above\"} 1");
     small.assertFails(
         "CREATE MATERIALIZED VIEW late AS SELECT n FROM pairs", "55000", "is suspended");
     small.assertFails("ALTER MATERIALIZED VIEW above RESUME", "55000", "\"pairs\" is suspended");
