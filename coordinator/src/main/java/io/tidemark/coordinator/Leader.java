@@ -3,6 +3,7 @@ package io.tidemark.coordinator;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.epochs.BuildMeter;
+import io.tidemark.coordinator.epochs.EarlyRehearsals;
 import io.tidemark.coordinator.epochs.EpochDriver;
 import io.tidemark.coordinator.epochs.Pacing;
 import io.tidemark.coordinator.epochs.Readers;
@@ -88,6 +89,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final Pacing pacing = new Pacing();
   private final Readers readers;
   private final Stalls stalls;
+  private final EarlyRehearsals rehearsals;
   private final long author;
   private final long startedNanos;
   private final PinTimers pinTimers;
@@ -147,6 +149,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     readers = new Readers(clock);
     inheritCosts(state.history());
     stalls = new Stalls(clock);
+    rehearsals = new EarlyRehearsals(platform.network(), state, workers);
     proposed = origin.map(Origin::epoch).orElse(state.history().latest()).stamp();
     gateways.inherit(state.history());
     watch.follow(state.history().newestCatalog());
@@ -441,6 +444,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
           next.grid().isDirect() ? next.memberNodes() : next.members().size() + " workers",
           reason);
       propose(next);
+    } else {
+      rehearsals.invite();
     }
   }
 

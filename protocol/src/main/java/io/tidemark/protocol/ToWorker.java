@@ -30,8 +30,13 @@ public sealed interface ToWorker {
   /** Asks a worker whose reports are late for one, without a relay. */
   record Probe() implements ToWorker {}
 
-  /** Gives a worker whose code is cold a plan, with its catalog, to warm up on. */
-  record Rehearse(EpochPlan plan) implements ToWorker {}
+  /**
+   * Gives a worker whose code is cold a plan, with its catalog, to warm up on.
+   *
+   * @param early whether no generation runs yet. The worker then still counts as cold afterwards,
+   *     or the first to finish would get all the work.
+   */
+  record Rehearse(EpochPlan plan, boolean early) implements ToWorker {}
 
   /** Changes of the placement that are in the log. */
   record Assign(List<PlacementChange> changes) implements ToWorker {}

@@ -83,7 +83,7 @@ public final class Worker {
   private long incarnation;
   private boolean resting;
 
-  private boolean rehearsing;
+  private @Nullable Rehearsal rehearsal;
   private boolean warm;
 
   /**
@@ -241,25 +241,33 @@ public final class Worker {
         reports.changed();
       }
       case ToWorker.Assign(var changes) -> place(PlacementChange.apply(placement, changes));
-      case ToWorker.Rehearse(EpochPlan plan) -> rehearse(plan);
+      case ToWorker.Rehearse(EpochPlan plan, boolean early) -> rehearse(plan, early);
       case ToWorker.Barrier barrier -> {
         setResting(barrier.resting());
         warm = true;
+        if (rehearsal != null) {
+          rehearsal.stop();
+        }
         inGeneration(current -> current.receive(barrier));
       }
       case ToWorker.Committed notice -> retain(notice);
     }
   }
 
-  private void rehearse(EpochPlan plan) {
-    if (!warm && !rehearsing) {
-      rehearsing = true;
-      new Rehearsal(
+  private void rehearse(EpochPlan plan, boolean early) {
+    if (!warm && rehearsal == null) {
+      Runnable ended =
+          () -> {
+            rehearsal = null;
+            warm |= !early;
+          };
+      rehearsal =
+          new Rehearsal(
               platform.newLaneLoop("rehearsal"),
               platform.clock(),
               connectors,
-              () -> control.execute(() -> warm = true))
-          .start(plan);
+              () -> control.execute(ended));
+      rehearsal.start(plan);
     }
   }
 

@@ -69,6 +69,9 @@ final class Fetcher {
   /** A leader that is cut off from its cluster gives no error, and no new records either. */
   private static final long SECOND_OPINION_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A new process takes up to this long over its first contact, which is no sign of trouble. */
+  private static final long FIRST_CONTACT_NANOS = Duration.ofMillis(1500).toNanos();
+
   /** The fetches to one leader. */
   private static final class Line {
     int mostBytes = FIRST_FETCH_BYTES;
@@ -101,6 +104,7 @@ final class Fetcher {
   private final Tombstones tombstones;
   private final FetchAnswers answers;
   private final Map<Node, Line> lines = new HashMap<>();
+  private final long startedNanos;
   private long secondOpinionNanos;
   private long retryNanos;
   private volatile long aimNanos;
@@ -120,6 +124,7 @@ final class Fetcher {
     this.clock = clock;
     tombstones = new Tombstones(link, clock);
     answers = new FetchAnswers(link, partitions, budget, tombstones);
+    startedNanos = clock.nanos();
     retryNanos = clock.nanos();
     aimNanos = clock.nanos();
     secondOpinionNanos = clock.nanos();
@@ -140,7 +145,7 @@ final class Fetcher {
     wakeNanos = nowNanos + LONGEST_SLEEP_NANOS;
     Layout layout = link.layout();
     if (layout == null) {
-      noteTrouble(link.problem());
+      noteTrouble(nowNanos - startedNanos > FIRST_CONTACT_NANOS ? link.problem() : null);
     } else if (partitions.mayFetch() && isSameTopic(layout)) {
       askForSecondOpinion(layout);
       sendFetches(layout);

@@ -380,7 +380,7 @@ public final class EpochDriver {
     ToWorker invitation =
         new ToWorker.Rehearse(
             new EpochPlan(
-                plan.stamp(), planned.catalog(), plan.eventBudget(), plan.feeds(), List.of()));
+                plan.stamp(), planned.catalog(), plan.eventBudget(), plan.feeds(), List.of()), false);
     Set<NodeId> members = new HashSet<>(state.placement().memberNodes());
     broadcast.send(
         workers.up().stream()

@@ -9,6 +9,7 @@ import io.tidemark.protocol.EpochPlan;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import io.tidemark.worker.sources.Intake;
+import io.tidemark.types.HeapGuard;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,7 @@ public final class Rehearsal {
   private final long startedNanos;
   private int events;
   private int idleSteps;
+  private volatile boolean stopped;
 
   /** Prepares to rehearse on a loop that has nothing urgent to do, with readers of its own. */
   public Rehearsal(Loop loop, Clock clock, Connectors connectors, Runnable whenDone) {
@@ -48,8 +50,14 @@ public final class Rehearsal {
     this.startedNanos = clock.nanos();
   }
 
+  /** Ends it after the step that is under way, because real work has come. Safe from any thread. */
+  public void stop() {
+    stopped = true;
+  }
+
   /** Starts on a plan that has its catalog. */
   public void start(EpochPlan plan) {
+    loop.execute(HeapGuard::guardThisThread);
     loop.execute(() ->
         attempt(() -> {
           Program program = new Program(requireNonNull(plan.catalog()), 1, 1, () -> 0, null);
@@ -76,7 +84,7 @@ public final class Rehearsal {
       program.forStages(0).runStage(stage, 0, input, scratch, epoch);
       parcels.addAll(program.forStages(0).flush().parcels());
     }
-    if (events >= ENOUGH_EVENTS
+    if (stopped || events >= ENOUGH_EVENTS
         || idleSteps >= IDLE_STEPS
         || clock.nanos() - startedNanos > LONGEST_NANOS) {
       finish();
