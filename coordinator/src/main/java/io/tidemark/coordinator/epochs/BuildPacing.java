@@ -1,7 +1,7 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.coordinator.placement.Limits;
 import io.tidemark.protocol.EpochPlan;
-import java.time.Duration;
 
 /**
  * Decides how much history new views take in each epoch. They get the time that live events leave,
@@ -9,20 +9,9 @@ import java.time.Duration;
  * on.
  */
 final class BuildPacing {
-  /** Less than a backlog may take, so that a failure during a build finds the tables fresh. */
-  private static final long TARGET_NANOS = Duration.ofMillis(250).toNanos();
 
-  private static final long LONGEST_YIELD_NANOS = Duration.ofSeconds(10).toNanos();
-  private static final long LAP_NANOS = Duration.ofSeconds(5).toNanos();
-  private static final long GAIN_MILLIS_PER_LAP = 500;
 
-  /** Live events that trail this far will not be fresh soon, whatever builds do. */
-  private static final long HOPELESS_MILLIS = 60_000;
 
-  private static final int LEAST_EVENTS = 8_000;
-  private static final int MOST_EVENTS = 400_000;
-  private static final int FIRST_SHARDS = 4;
-  private static final int MOST_SHARDS = 1 << 16;
 
   private enum Live {
     LEVEL,
@@ -34,8 +23,8 @@ final class BuildPacing {
   private long gainedNanos;
   private long lapStartNanos;
   private long lapStartMillis;
-  private int events = LEAST_EVENTS;
-  private int shards = FIRST_SHARDS;
+  private int events = Limits.LEAST_BACKFILL_EVENTS;
+  private int shards = Limits.FIRST_BACKFILL_SHARDS;
 
   /** Takes note of how far ingest is behind, or of 0 if it is not. */
   void trailing(long millis, long nowNanos) {
@@ -44,16 +33,16 @@ final class BuildPacing {
       return;
     }
     if (live == Live.LEVEL) {
-      events = Math.max(LEAST_EVENTS, events / 2);
+      events = Math.max(Limits.LEAST_BACKFILL_EVENTS, events / 2);
     }
-    if (live == Live.LEVEL || nowNanos - lapStartNanos >= LAP_NANOS) {
-      if (live == Live.LEVEL || millis <= lapStartMillis - GAIN_MILLIS_PER_LAP) {
+    if (live == Live.LEVEL || nowNanos - lapStartNanos >= Limits.LAP_NANOS) {
+      if (live == Live.LEVEL || millis <= lapStartMillis - Limits.GAIN_MILLIS_PER_LAP) {
         gainedNanos = nowNanos;
       }
       lapStartNanos = nowNanos;
       lapStartMillis = millis;
     }
-    boolean lasting = nowNanos - gainedNanos > LONGEST_YIELD_NANOS || millis >= HOPELESS_MILLIS;
+    boolean lasting = nowNanos - gainedNanos > Limits.LONGEST_YIELD_NANOS || millis >= Limits.HOPELESS_MILLIS;
     live = lasting ? Live.OVERLOADED : Live.CATCHING_UP;
   }
 
@@ -78,22 +67,22 @@ final class BuildPacing {
     // Steps start from the epoch's own budget, or each epoch in flight would repeat the same one.
     if (budget > 0) {
       int next =
-          tookNanos > TARGET_NANOS
+          tookNanos > Limits.BACKFILL_SEAL_NANOS
               ? Math.min(events, budget * 3 / 4)
               : Math.max(events, budget * 3 / 2);
-      events = Math.clamp(next, LEAST_EVENTS, MOST_EVENTS);
+      events = Math.clamp(next, Limits.LEAST_BACKFILL_EVENTS, Limits.MOST_BACKFILL_EVENTS);
     } else if (plan.loads().isEmpty()) {
-      events = LEAST_EVENTS;
+      events = Limits.LEAST_BACKFILL_EVENTS;
     }
 
     // Under overload every epoch is as long as a backlog's may be, with or without a load.
     long limitNanos = (live == Live.OVERLOADED ? 2 : 1) * backlogTargetNanos;
     if (plan.loads().isEmpty()) {
-      shards = FIRST_SHARDS;
+      shards = Limits.FIRST_BACKFILL_SHARDS;
     } else if (tookNanos > limitNanos) {
       shards = Math.max(1, shards / 2);
     } else if (tookNanos < limitNanos / 2) {
-      shards = Math.min(MOST_SHARDS, shards * (tookNanos < limitNanos / 8 ? 4 : 2));
+      shards = Math.min(Limits.MOST_BACKFILL_SHARDS, shards * (tookNanos < limitNanos / 8 ? 4 : 2));
     }
   }
 }

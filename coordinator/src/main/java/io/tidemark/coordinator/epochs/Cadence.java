@@ -1,8 +1,8 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.coordinator.placement.Limits;
 import io.tidemark.protocol.Tempo;
 import io.tidemark.runtime.Clock;
-import java.time.Duration;
 
 /**
  * Decides how long epochs stay open. They are short while the cluster keeps up, and longer when it
@@ -10,10 +10,7 @@ import java.time.Duration;
  * unless an event, a write or a query comes.
  */
 final class Cadence {
-  private static final long QUIET_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Each epoch syncs six files on three nodes. At this length that is under a gigabyte a day. */
-  private static final long LONGEST_REST_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Clock clock;
   private long stirredNanos;
@@ -30,7 +27,7 @@ final class Cadence {
   }
 
   boolean isQuiet() {
-    return clock.nanos() - stirredNanos > QUIET_NANOS;
+    return clock.nanos() - stirredNanos > Limits.QUIET_NANOS;
   }
 
   /** Learns from an epoch that was committed this long after its barrier. */
@@ -47,6 +44,6 @@ final class Cadence {
 
   /** Returns the length of one that nobody needs, which was opened at this time. */
   long restNanos(long openedNanos) {
-    return Math.min(LONGEST_REST_NANOS, openedNanos - stirredNanos);
+    return Math.min(Limits.LONGEST_REST_NANOS, openedNanos - stirredNanos);
   }
 }

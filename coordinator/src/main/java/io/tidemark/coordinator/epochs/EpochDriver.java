@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.coordinator.placement.Limits;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
@@ -45,10 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EpochDriver {
 
-  /** The shortest epoch, used while a write or DDL waits. */
-  private static final long HURRIED_NANOS = Duration.ofMillis(15).toNanos();
 
-  private static final int MAX_IN_FLIGHT = 3;
 
   private final Clock clock;
   private final NodeId self;
@@ -313,9 +311,9 @@ public final class EpochDriver {
     }
     long restNanos = isResting() ? cadence.restNanos(open.openedNanos) : 0;
     if (ageNanos >= Math.max(restNanos, open.opener.length().toNanos())) {
-      return inFlight < MAX_IN_FLIGHT;
+      return inFlight < Limits.EPOCHS_IN_FLIGHT;
     }
-    return inFlight == 0 && ageNanos >= HURRIED_NANOS && isAwaited(open);
+    return inFlight == 0 && ageNanos >= Limits.HURRIED_EPOCH_NANOS && isAwaited(open);
   }
 
   /** Returns whether anything has come since the open epoch began that needs epochs. */

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.coordinator.placement.Limits;
 import io.tidemark.protocol.ClusterReport.Decision;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.Tempo;
@@ -13,16 +14,9 @@ import java.util.OptionalLong;
  * backlog is committed in small epochs and memory stays bounded.
  */
 public final class Pacing {
-  private static final long TARGET_NANOS = Duration.ofMillis(400).toNanos();
 
-  /** Far behind, long epochs pay, because they write fewer rows for each event. */
-  private static final long DEEP_TARGET_NANOS = Duration.ofMillis(500).toNanos();
 
-  private static final Duration BEHIND_EPOCH = Duration.ofMillis(200);
-  private static final int MIN_EVENTS = 2_000;
-  private static final int MAX_EVENTS = 400_000;
   private static final int TRICKLE_EVENTS = 1;
-  private static final double SHORT_DISK_SHARE = 0.1;
 
   private final BuildPacing builds = new BuildPacing();
   private int eventsPerLane = 100_000;
@@ -48,7 +42,7 @@ public final class Pacing {
   /** Returns how long an epoch is at least. Behind, its fixed cost matters more than its delay. */
   Duration leastLength(Tempo tempo) {
     Duration least =
-        behind && tempo.epoch().compareTo(BEHIND_EPOCH) < 0 ? BEHIND_EPOCH : tempo.epoch();
+        behind && tempo.epoch().compareTo(Limits.BEHIND_EPOCH) < 0 ? Limits.BEHIND_EPOCH : tempo.epoch();
     return deepBacklog ? least.multipliedBy(2) : least;
   }
 
@@ -70,7 +64,7 @@ public final class Pacing {
 
   /** Learns from an epoch that all members have just sealed. */
   void observe(long closedNanos, long nowNanos, int mostEvents, EpochPlan plan, Duration overhead) {
-    long targetNanos = overhead.toNanos() + (deepBacklog ? DEEP_TARGET_NANOS : TARGET_NANOS);
+    long targetNanos = overhead.toNanos() + (deepBacklog ? Limits.DEEP_SEAL_NANOS : Limits.SEAL_NANOS);
     builds.observe(nowNanos - closedNanos, plan, targetNanos);
     // The wait behind an earlier epoch says nothing about this one's size.
     long workNanos = Math.min(nowNanos - closedNanos, nowNanos - sealedNanos.orElse(closedNanos));
@@ -78,11 +72,11 @@ public final class Pacing {
     if (workNanos > targetNanos) {
       // One stall of a node must not take the budget far below what the epochs around it read.
       int cut = Math.max(mostEvents * 3 / 4, wasSlow ? 0 : eventsPerLane / 2);
-      eventsPerLane = mostEvents == 0 ? eventsPerLane : Math.clamp(cut, MIN_EVENTS, eventsPerLane);
+      eventsPerLane = mostEvents == 0 ? eventsPerLane : Math.clamp(cut, Limits.LEAST_LANE_EVENTS, eventsPerLane);
     } else if (mostEvents >= eventsPerLane * 3 / 4 && workNanos < targetNanos * 3 / 4) {
       eventsPerLane =
           Math.min(
-              MAX_EVENTS, workNanos < targetNanos / 3 ? eventsPerLane * 3 : eventsPerLane * 3 / 2);
+              Limits.MOST_LANE_EVENTS, workNanos < targetNanos / 3 ? eventsPerLane * 3 : eventsPerLane * 3 / 2);
     }
     wasSlow = workNanos > targetNanos;
   }
@@ -90,7 +84,7 @@ public final class Pacing {
   private static double share(Strain worst) {
     double room =
         Math.clamp(
-            Math.min(1 - worst.memoryPressure(), worst.freeDiskShare() / SHORT_DISK_SHARE), 0, 1);
+            Math.min(1 - worst.memoryPressure(), worst.freeDiskShare() / Limits.SHORT_DISK_SHARE), 0, 1);
     return room * room;
   }
 }

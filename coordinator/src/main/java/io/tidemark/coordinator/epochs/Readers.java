@@ -32,8 +32,6 @@ import org.jspecify.annotations.Nullable;
  * that a recovery knows what each partition costs.
  */
 public final class Readers {
-  /** A partition's recent arrivals fade by this factor at each review. */
-  private static final double FADING = 0.7;
 
   private final SortedMap<RelationId, List<Partition>> sources = new TreeMap<>();
   private final Probation<Access> avoided;
@@ -109,7 +107,7 @@ public final class Readers {
     double reviews = (double) Math.max(1, between.toMillis()) / Limits.REVIEW.toMillis();
     for (int i = 0; i < Math.min(earlier.length, latest.length); i++) {
       Partition partition = partitions.get(i);
-      partition.arrivals = Math.max(0, latest[i] - earlier[i]) / reviews / (1 - FADING);
+      partition.arrivals = Math.max(0, latest[i] - earlier[i]) / reviews / (1 - Limits.ARRIVALS_FADING);
       partition.cost = Limits.TRIVIAL_EVENTS + partition.arrivals;
     }
   }
@@ -176,7 +174,7 @@ public final class Readers {
       Partition partition = partitions.get(i);
       // What a reader takes in would make a slow one look lightly loaded.
       partition.arrivals =
-          FADING * partition.arrivals
+          Limits.ARRIVALS_FADING * partition.arrivals
               + (partition.end < 0 ? 0 : Math.max(0, ends[i] - partition.end));
       partition.end = ends[i];
       partition.cost = Limits.TRIVIAL_EVENTS + (starts.isEmpty() ? 0 : partition.arrivals);

@@ -20,7 +20,6 @@ import java.util.function.Predicate;
  * blamed only if the evidence points at it and not at most of the others too.
  */
 public final class Stalls {
-  private static final int MOST_DOUBLINGS = 8;
 
   private final Clock clock;
   private long usualNanos;
@@ -140,7 +139,7 @@ public final class Stalls {
   private Optional<Verdict> rollBack(List<NodeId> culprits) {
     deafChecks = 0;
     blamed = !culprits.isEmpty();
-    rollbacks = Math.min(MOST_DOUBLINGS, rollbacks + 1);
+    rollbacks = Math.min(Limits.MOST_DOUBLINGS, rollbacks + 1);
     rolledBackNanos = clock.nanos();
     return Optional.of(new Verdict(culprits, true));
   }

@@ -14,8 +14,6 @@ import java.util.Map;
  * relieves a slow or hot one, and gives the work back afterwards.
  */
 final class Weights {
-  /** A review takes at most this share of a weight, since loads show a move only slowly. */
-  private static final double DEEPEST_CUT = 0.3;
 
   private final Map<NodeId, Integer> weights = new HashMap<>();
 
@@ -57,7 +55,7 @@ final class Weights {
   private static int next(int weight, double busy, double median, boolean behind) {
     boolean standsOut = busy > Math.max(Limits.ROOMY, Limits.UNEQUAL * median);
     if (standsOut && behind) {
-      double kept = Math.max(1 - DEEPEST_CUT, Math.sqrt(median / busy));
+      double kept = Math.max(1 - Limits.DEEPEST_CUT, Math.sqrt(median / busy));
       return Math.max(Limits.WEIGHT_STEP, (int) (weight * kept));
     }
     boolean hasRoom = behind ? busy <= median : !standsOut;

@@ -32,13 +32,8 @@ public final class Workers {
   /** A coordinator or gateway that has been silent for this long is treated as failed. */
   public static final Duration SILENCE = Duration.ofSeconds(1);
 
-  /** The limit for a node that was given up on lately, and turned out to be only late. */
-  private static final long LENIENT_SILENCE_NANOS = Duration.ofMillis(2500).toNanos();
 
-  private static final long LENIENT_FOR_NANOS = Duration.ofSeconds(20).toNanos();
 
-  /** After a longer silence than this, giving up on the node was right. */
-  private static final long FALSE_ALARM_NANOS = Duration.ofSeconds(4).toNanos();
 
   private final Clock clock;
   private final Network network;
@@ -99,14 +94,14 @@ public final class Workers {
     } else if (last.status.sequence() < status.sequence()) {
       long silentNanos = now - last.atNanos;
       boolean wasOnlyLate =
-          silentNanos >= tempo.silence().toNanos() && silentNanos < FALSE_ALARM_NANOS;
+          silentNanos >= tempo.silence().toNanos() && silentNanos < Limits.FALSE_ALARM_NANOS;
       heard.put(
           node,
           new Heard(
               status,
               direct,
               now,
-              wasOnlyLate ? now + LENIENT_FOR_NANOS : last.lenientUntilNanos,
+              wasOnlyLate ? now + Limits.LENIENT_FOR_NANOS : last.lenientUntilNanos,
               last.firstNanos));
     }
   }
@@ -143,7 +138,7 @@ public final class Workers {
     long silentNanos = clock.nanos() - last.atNanos;
     long limitNanos =
         last.atNanos - last.lenientUntilNanos < 0
-            ? LENIENT_SILENCE_NANOS
+            ? Limits.LENIENT_SILENCE_NANOS
             : tempo.silence().toNanos();
     if (last.status.placementVersion() == 0 && !tempo.equals(Tempo.DIRECT)) {
       // Cold code takes long over the whole placement of a large cluster.

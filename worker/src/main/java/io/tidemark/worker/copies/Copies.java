@@ -13,7 +13,6 @@ import io.tidemark.types.Stamp;
 import io.tidemark.worker.DataMessage;
 import io.tidemark.worker.WorkerContext;
 import io.tidemark.worker.epochs.EpochPipeline;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -33,16 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Copies implements EpochPipeline.Replicas {
 
-  private static final int MAX_EARLY_DELTAS = 60;
 
-  /** Past this, copies that no commit waits for fall behind rather than fill the memory. */
-  private static final long MAX_UNSYNCED_BYTES = 256 << 20;
 
-  /** They wait on the heap, which on a small node is not much larger than the store's budget. */
-  private static final int STORE_BYTES_PER_UNSYNCED_BYTE = 8;
 
-  /** How long a delta may trail its commit before it counts as lost. */
-  private static final long LATE_NANOS = Duration.ofMillis(200).toNanos();
 
   private final WorkerContext context;
   private final Transfers transfers;
@@ -143,8 +135,8 @@ public final class Copies implements EpochPipeline.Replicas {
   public void receive(List<Delta> deltas) {
     long room =
         Math.min(
-            MAX_UNSYNCED_BYTES,
-            context.store().memoryBudgetBytes() / STORE_BYTES_PER_UNSYNCED_BYTE);
+            ReplicaLimits.MAX_UNSYNCED_BYTES,
+            context.store().memoryBudgetBytes() / ReplicaLimits.STORE_BYTES_PER_UNSYNCED_BYTE);
     List<Copy> touched = new ArrayList<>();
     for (Delta delta : deltas) {
       Copy copy = copies.get(delta.shard());
@@ -159,7 +151,7 @@ public final class Copies implements EpochPipeline.Replicas {
   /** Does what is due by time. */
   public void tick() {
     long now = context.clock().nanos();
-    if (now - dueNanos > LATE_NANOS) {
+    if (now - dueNanos > ReplicaLimits.LATE_NANOS) {
       dueNanos = now;
       dueEpoch = nextDueEpoch;
       nextDueEpoch = committed.epoch();
@@ -167,7 +159,7 @@ public final class Copies implements EpochPipeline.Replicas {
       copies.values().removeIf(this::removeIfObsolete);
     }
     if (syncsRunning == 0
-        && now - syncedNanos > LATE_NANOS
+        && now - syncedNanos > ReplicaLimits.LATE_NANOS
         && copies.values().stream()
             .anyMatch(copy -> !copy.transferring && !copy.applied.equals(copy.durable))) {
       sync();
@@ -266,7 +258,7 @@ public final class Copies implements EpochPipeline.Replicas {
         // A transfer will bring all that is committed by the time it starts.
         copy.early.headMap(Math.max(copy.queued.epoch(), dueEpoch), true).clear();
       }
-      while (copy.early.size() > MAX_EARLY_DELTAS) {
+      while (copy.early.size() > ReplicaLimits.MAX_EARLY_DELTAS) {
         copy.early.pollFirstEntry();
       }
     }
@@ -380,7 +372,7 @@ public final class Copies implements EpochPipeline.Replicas {
         head -> {
           ended.run();
           copy.transferring = false;
-          copy.retryNanos = context.clock().nanos() + (head.equals(copy.applied) ? LATE_NANOS : 0);
+          copy.retryNanos = context.clock().nanos() + (head.equals(copy.applied) ? ReplicaLimits.LATE_NANOS : 0);
           copy.queued = head;
           copy.applied = head;
           applyEarly(List.of(copy));

@@ -8,7 +8,6 @@ import io.tidemark.runtime.Clock;
  * speed.
  */
 final class TransferPace {
-  private static final int FULL_SPEED = 6;
 
   /** Why a copy is fetched, most pressing first. */
   enum Need {
@@ -36,7 +35,7 @@ final class TransferPace {
 
   boolean allows(Need need) {
     if (need == Need.URGENT || (need == Need.REPAIR && !behind)) {
-      return running < FULL_SPEED;
+      return running < ReplicaLimits.MOST_TRANSFERS;
     }
     return running == 0 && (!behind || clock.nanos() - restUntilNanos >= 0);
   }

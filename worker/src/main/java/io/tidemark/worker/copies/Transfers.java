@@ -13,7 +13,6 @@ import io.tidemark.worker.copies.CopyMessage.Begin;
 import io.tidemark.worker.copies.CopyMessage.Chunk;
 import io.tidemark.worker.copies.CopyMessage.More;
 import io.tidemark.worker.copies.CopyMessage.Refused;
-import java.time.Duration;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends and receives copies of shards. It has a loop of its own, because it waits for the disk. */
 public final class Transfers {
-  private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final WorkerContext context;
   private final Loop loop;
@@ -98,7 +96,7 @@ public final class Transfers {
             loop,
             () -> {
               long now = context.clock().nanos();
-              endWhere(usedNanos -> now - usedNanos > PATIENCE_NANOS);
+              endWhere(usedNanos -> now - usedNanos > ReplicaLimits.TRANSFER_PATIENCE_NANOS);
             });
   }
 
