@@ -36,7 +36,7 @@ Only the old reader knows where it stopped, and only after the barrier.
 
 Partitions are weighed by what arrives and what waits in them. What a reader takes in would be the obvious measure, but in a backlog it
 makes the slowest worker look the least loaded. A partition that is more than a fair share would fill whichever worker got it, and
-go round for ever, so it stays until its reader has the lowest weight.
+go round for ever, so a reader keeps its hottest one until it has the lowest weight.
 
 ## What is left of the controllers
 
@@ -45,10 +45,12 @@ Counted are the leader's loops that move work or give up on a node, and the work
 | | Before | Now |
 | --- | --- | --- |
 | Controllers | 11: relief, levelling, restoring, warming up, slow disks, hot shards, the wish for a handover, patience with blame, probation, rehoming, the pace of transfers | 6: weights, the levelling of partitions, stalls, probation with slow disks, rehoming, the pace of transfers |
-| Named constants in them | 44 in 9 classes | 18: 14 in `Limits`, and 4 that only shape an average or cap a count |
+| Named constants in them | 44 in 9 classes | 20: 19 in the leader's limits, and 1 in the replicas' |
 | Meanings of "behind" | 6, three of them by the producers' timestamps | 1, and "four times behind" for a deep backlog |
 
-The sizing of epochs (7 constants) and of backfills (9) and the detection of silence (4) are as they were, but go by the new signal.
+Three more controllers are as they were, but go by the new signal: the length and size of epochs (10 constants), the size of backfills (9), and the detection of silence (3). That makes
+**9 controllers with 47 constants: 41 in one class of the coordinator, and 6 in one class of the worker's replicas**. The intervals that grow with the cluster are in `Tempo`. Not counted, and still beside their code,
+are the limits of the gateway's admission, of the store, of reading and writing on a lane, and of leases.
 
 The deleted controllers were not switched off one by one in new runs. Their worth comes from [their own measurements](balancing.md).
 
@@ -101,12 +103,12 @@ and stayed behind, so **these runs say nothing about freshness, or about gaps in
 | After all nodes were killed for 3 s | not run | **28.5 s** |
 
 The two builds also differ in the length of epochs and in other speed work. The runs with kills and restarts were stopped before their tables were checked, and the other two
-were exact. One of those left out a healthy node during its cold start. Two things changed afterwards, and neither has been timed:
+were exact. One of those left out a healthy node during its cold start. Two things changed afterwards, and [later runs](losing-a-machine.md) have both:
 
 - The second fault came before the first node was back in sync, so commits waited for copies. That node had been fetching one copy at a time, because ingest was
   behind. Far behind, a returning worker is the quickest way to catch up, so it now fetches at full speed.
 - After all were killed, the generation began 17 s later, and its first commit took 11 s more. The likely cause is that cold code was given a full epoch of 100,000 events a lane. A
-  cluster whose workers are all cold now starts with 2,000, and triples that while epochs are quick.
+  cluster whose workers are all cold then started with 2,000. [That gained nothing](losing-a-machine.md#after-a-power-cut), and is gone.
 
 The benchmark showed each pause as a stall of 5 s. Its watcher waits that long for a gateway, and then goes to the next, which was the next to be paused.
 

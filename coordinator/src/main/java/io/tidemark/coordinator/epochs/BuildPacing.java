@@ -10,9 +10,6 @@ import io.tidemark.protocol.EpochPlan;
  */
 final class BuildPacing {
 
-
-
-
   private enum Live {
     LEVEL,
     CATCHING_UP,
@@ -42,7 +39,8 @@ final class BuildPacing {
       lapStartNanos = nowNanos;
       lapStartMillis = millis;
     }
-    boolean lasting = nowNanos - gainedNanos > Limits.LONGEST_YIELD_NANOS || millis >= Limits.HOPELESS_MILLIS;
+    boolean lasting =
+        nowNanos - gainedNanos > Limits.LONGEST_YIELD_NANOS || millis >= Limits.HOPELESS_MILLIS;
     live = lasting ? Live.OVERLOADED : Live.CATCHING_UP;
   }
 

@@ -11,7 +11,6 @@ import io.tidemark.runtime.Clock;
  */
 final class Cadence {
 
-
   private final Clock clock;
   private long stirredNanos;
   private long stagesNanos;

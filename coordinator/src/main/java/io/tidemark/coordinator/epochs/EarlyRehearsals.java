@@ -1,18 +1,18 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.connectors.SourceReader;
 import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.ClusterState;
-import io.tidemark.connectors.SourceReader;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.NeededDeletes;
+import io.tidemark.plan.Relation;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.ToWorker;
+import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
-import io.tidemark.runtime.Channel;
-import io.tidemark.protocol.ToWorker;
-import io.tidemark.protocol.EpochPlan;
-import io.tidemark.protocol.CommittedEpoch;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.protocol.SourceProgress;
-import io.tidemark.plan.NeededDeletes;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

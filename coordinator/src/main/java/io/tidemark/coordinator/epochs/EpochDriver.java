@@ -1,11 +1,11 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.coordinator.placement.Limits;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.Broadcast;
 import io.tidemark.coordinator.placement.CopyIndex;
+import io.tidemark.coordinator.placement.Limits;
 import io.tidemark.coordinator.placement.Stalls;
 import io.tidemark.coordinator.placement.Workers;
 import io.tidemark.coordinator.state.ClusterState;
@@ -45,8 +45,6 @@ import org.jspecify.annotations.Nullable;
  * Each barrier can bring the newest placement's members and leaders into force.
  */
 public final class EpochDriver {
-
-
 
   private final Clock clock;
   private final NodeId self;
@@ -378,7 +376,8 @@ public final class EpochDriver {
     ToWorker invitation =
         new ToWorker.Rehearse(
             new EpochPlan(
-                plan.stamp(), planned.catalog(), plan.eventBudget(), plan.feeds(), List.of()), false);
+                plan.stamp(), planned.catalog(), plan.eventBudget(), plan.feeds(), List.of()),
+            false);
     Set<NodeId> members = new HashSet<>(state.placement().memberNodes());
     broadcast.send(
         workers.up().stream()

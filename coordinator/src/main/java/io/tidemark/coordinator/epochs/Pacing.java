@@ -15,7 +15,6 @@ import java.util.OptionalLong;
  */
 public final class Pacing {
 
-
   private static final int TRICKLE_EVENTS = 1;
 
   private final BuildPacing builds = new BuildPacing();
@@ -42,7 +41,9 @@ public final class Pacing {
   /** Returns how long an epoch is at least. Behind, its fixed cost matters more than its delay. */
   Duration leastLength(Tempo tempo) {
     Duration least =
-        behind && tempo.epoch().compareTo(Limits.BEHIND_EPOCH) < 0 ? Limits.BEHIND_EPOCH : tempo.epoch();
+        behind && tempo.epoch().compareTo(Limits.BEHIND_EPOCH) < 0
+            ? Limits.BEHIND_EPOCH
+            : tempo.epoch();
     return deepBacklog ? least.multipliedBy(2) : least;
   }
 
@@ -64,7 +65,8 @@ public final class Pacing {
 
   /** Learns from an epoch that all members have just sealed. */
   void observe(long closedNanos, long nowNanos, int mostEvents, EpochPlan plan, Duration overhead) {
-    long targetNanos = overhead.toNanos() + (deepBacklog ? Limits.DEEP_SEAL_NANOS : Limits.SEAL_NANOS);
+    long targetNanos =
+        overhead.toNanos() + (deepBacklog ? Limits.DEEP_SEAL_NANOS : Limits.SEAL_NANOS);
     builds.observe(nowNanos - closedNanos, plan, targetNanos);
     // The wait behind an earlier epoch says nothing about this one's size.
     long workNanos = Math.min(nowNanos - closedNanos, nowNanos - sealedNanos.orElse(closedNanos));
@@ -72,11 +74,15 @@ public final class Pacing {
     if (workNanos > targetNanos) {
       // One stall of a node must not take the budget far below what the epochs around it read.
       int cut = Math.max(mostEvents * 3 / 4, wasSlow ? 0 : eventsPerLane / 2);
-      eventsPerLane = mostEvents == 0 ? eventsPerLane : Math.clamp(cut, Limits.LEAST_LANE_EVENTS, eventsPerLane);
+      eventsPerLane =
+          mostEvents == 0
+              ? eventsPerLane
+              : Math.clamp(cut, Limits.LEAST_LANE_EVENTS, eventsPerLane);
     } else if (mostEvents >= eventsPerLane * 3 / 4 && workNanos < targetNanos * 3 / 4) {
       eventsPerLane =
           Math.min(
-              Limits.MOST_LANE_EVENTS, workNanos < targetNanos / 3 ? eventsPerLane * 3 : eventsPerLane * 3 / 2);
+              Limits.MOST_LANE_EVENTS,
+              workNanos < targetNanos / 3 ? eventsPerLane * 3 : eventsPerLane * 3 / 2);
     }
     wasSlow = workNanos > targetNanos;
   }
@@ -84,7 +90,9 @@ public final class Pacing {
   private static double share(Strain worst) {
     double room =
         Math.clamp(
-            Math.min(1 - worst.memoryPressure(), worst.freeDiskShare() / Limits.SHORT_DISK_SHARE), 0, 1);
+            Math.min(1 - worst.memoryPressure(), worst.freeDiskShare() / Limits.SHORT_DISK_SHARE),
+            0,
+            1);
     return room * room;
   }
 }

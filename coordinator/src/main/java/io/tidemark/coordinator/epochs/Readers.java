@@ -107,7 +107,8 @@ public final class Readers {
     double reviews = (double) Math.max(1, between.toMillis()) / Limits.REVIEW.toMillis();
     for (int i = 0; i < Math.min(earlier.length, latest.length); i++) {
       Partition partition = partitions.get(i);
-      partition.arrivals = Math.max(0, latest[i] - earlier[i]) / reviews / (1 - Limits.ARRIVALS_FADING);
+      partition.arrivals =
+          Math.max(0, latest[i] - earlier[i]) / reviews / (1 - Limits.ARRIVALS_FADING);
       partition.cost = Limits.TRIVIAL_EVENTS + partition.arrivals;
     }
   }

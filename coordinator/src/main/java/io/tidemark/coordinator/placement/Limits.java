@@ -4,8 +4,9 @@ import io.tidemark.protocol.Tempo;
 import java.time.Duration;
 
 /**
- * The limits by which the leader moves work, gives up on nodes, and sizes epochs and backfills. Those that grow with the
- * cluster's size are in {@link Tempo}. None of them bears on whether answers are right.
+ * The limits by which the leader moves work, gives up on nodes, and sizes epochs and backfills.
+ * Those that grow with the cluster's size are in {@link Tempo}. None of them bears on whether
+ * answers are right.
  */
 public final class Limits {
   /** How often weights and the readers of partitions are reviewed. */

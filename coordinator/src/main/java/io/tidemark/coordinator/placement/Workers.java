@@ -32,9 +32,6 @@ public final class Workers {
   /** A coordinator or gateway that has been silent for this long is treated as failed. */
   public static final Duration SILENCE = Duration.ofSeconds(1);
 
-
-
-
   private final Clock clock;
   private final Network network;
   private final DiskHogs diskHogs;

@@ -32,10 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Copies implements EpochPipeline.Replicas {
 
-
-
-
-
   private final WorkerContext context;
   private final Transfers transfers;
   private final TransferPace pace;
@@ -372,7 +368,8 @@ public final class Copies implements EpochPipeline.Replicas {
         head -> {
           ended.run();
           copy.transferring = false;
-          copy.retryNanos = context.clock().nanos() + (head.equals(copy.applied) ? ReplicaLimits.LATE_NANOS : 0);
+          copy.retryNanos =
+              context.clock().nanos() + (head.equals(copy.applied) ? ReplicaLimits.LATE_NANOS : 0);
           copy.queued = head;
           copy.applied = head;
           applyEarly(List.of(copy));

@@ -8,8 +8,8 @@ import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
-import io.tidemark.worker.sources.Intake;
 import io.tidemark.types.HeapGuard;
+import io.tidemark.worker.sources.Intake;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,7 +84,8 @@ public final class Rehearsal {
       program.forStages(0).runStage(stage, 0, input, scratch, epoch);
       parcels.addAll(program.forStages(0).flush().parcels());
     }
-    if (stopped || events >= ENOUGH_EVENTS
+    if (stopped
+        || events >= ENOUGH_EVENTS
         || idleSteps >= IDLE_STEPS
         || clock.nanos() - startedNanos > LONGEST_NANOS) {
       finish();
